@@ -8,7 +8,8 @@ through the link, whose path had no finding.
 **Cause.** `nlink` was always corrected to the number of surviving names, though the file's authority journals each change of it.
 
 **Fix.** If a [complete journal covers the file](journal-authority.md), `nlink` is exact. Surplus names are among the links that no complete journal covers. If all of those are surplus they are removed,
-with `link-removed`. Otherwise they stay, and the file loses its group and other bits, with `location-uncertain`.
+with `link-removed`. Otherwise they stay, with `location-uncertain`, and the file loses its group and other bits if further users can reach one.
+The first version always cleared those, which closed public files: a tester, a model, showed that with `test_public_file_with_removed_link.py`.
 
 **Cost.** A link whose creation the file's rank had prepared but not committed is removed too. Snapshots keep a removed link, [restricted](bug-removed-link-in-snapshot.md).
 

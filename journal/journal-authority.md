@@ -27,6 +27,10 @@ renamed into a lost subtree. Every doubt gives "not covered", which is the earli
 A directory that is renamed across ranks leaves its open dirfrags with their authority, and no subtree map shows that until the next segment. The leader's event lists them, so
 they now count as bounds. Without that, the walk would have called files of a lost rank covered.
 
+**A regression,** found by a tester, a model, with `test_exported_nested_subtree.py`. The first version trusted each root that the events since the last subtree map had left. But an imported root merges into the subtree
+above it and leaves with that, and a root's fragment can be exported alone. Live hard links of a lost rank were removed. Now a bound overrules a root of the same rank, and an export that follows an import or a directory's
+rename makes that rank's other roots uncertain. Ordering the events along the walk would keep more of them, and was not built.
+
 ## Who asks
 
 | Rule | Asks only if | Effect |

@@ -37,13 +37,16 @@ bool JournalAuthority::covers_link(evidence::Claim link, LinkRecord record) {
     if (settings_.ranks.size() == 1) return settings_.incomplete_journal_ranks.empty();
     DirectoryRow row = read_row(link.parent);
     const uint32_t hash = cephfs::hash_dentry_name(row.dir_hash, link.name);
-    bool is_boundary = false;
-    for (const Boundary& boundary : list_boundaries(link.parent)) {
-      if (!boundary.frag.contains(hash)) continue;
-      if (boundary.is_root && rank.value_or(boundary.rank) == boundary.rank) return true;
-      is_boundary = true;
-    }
-    if (is_boundary) return false;
+    std::vector<Boundary> boundaries;
+    absl::c_copy_if(list_boundaries(link.parent), std::back_inserter(boundaries),
+                    [&](const Boundary& boundary) { return boundary.frag.contains(hash); });
+    // A rank may have exported one fragment of its root.
+    const auto is_authority = [&](const Boundary& root) {
+      return rank.value_or(root.rank) == root.rank && absl::c_all_of(boundaries, [&](const Boundary& other) {
+               return other.rank != root.rank || other.is_root;
+             });
+    };
+    if (!boundaries.empty()) return absl::c_any_of(boundaries, is_authority);
     link = std::move(row.link);
     record = row.link_record;
   }
@@ -67,7 +70,9 @@ std::span<const JournalAuthority::Boundary> JournalAuthority::list_boundaries(In
       if (absl::c_linear_search(settings_.incomplete_journal_ranks, rank)) continue;
       const scan::JournalCoverage coverage = cursor->get_record();
       for (const auto& [dirfrag, is_root] : coverage.boundaries) {
-        if (dirfrag.frag.is_valid()) (*boundaries_)[dirfrag.inode].push_back({dirfrag.frag, rank, is_root});
+        if (dirfrag.frag.is_valid())
+          (*boundaries_)[dirfrag.inode].push_back(
+              {dirfrag.frag, rank, is_root && !coverage.uncertain_roots.contains(dirfrag)});
       }
     }
   }

@@ -30,7 +30,7 @@ class JournalAuthority {
   struct Boundary {
     cephfs::Frag frag;
     cephfs::Rank rank = 0;
-    bool is_root = false;  // Of a subtree of `rank`. Otherwise it is a bound of one.
+    bool is_root = false;  // Of a subtree of `rank`. Otherwise it is, or may be, a bound of one.
   };
 
   bool covers_link(evidence::Claim link, LinkRecord record);

@@ -32,13 +32,15 @@ class MovedInodeRestrictor {
   bool restrict_snapshot_copies(const rules::Resolution& resolution, rules::Placement& placement,
                                 rules::SnapshotViews& views);
 
+  // See rules::exposes_inode. With `includes_snapshots`, the directories' old_inodes count too.
+  bool exposes_inode(bool includes_snapshots, InodeNumber source, InodeNumber target, uint32_t inode_uid,
+                     bool may_share_number);
+
  private:
   // The result is valid until the next call.
   const cephfs::InodeStore& read_directory(InodeNumber directory);
   // Returns `directory` and its ancestors, whose rows must be loaded.
   rules::Ownerships collect_ownerships(InodeNumber directory, bool includes_snapshots);
-  bool exposes_inode(bool includes_snapshots, InodeNumber source, InodeNumber target, uint32_t inode_uid,
-                     bool may_share_number);
 
   engine::TaskContext& context_;
   Emitter& emitter_;

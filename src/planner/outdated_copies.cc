@@ -45,7 +45,8 @@ void OutdatedCopyCheck::check_candidates(std::span<const rules::Candidate> candi
 }
 
 void OutdatedCopyCheck::check_link_count(const rules::Resolution& resolution,
-                                         std::vector<LinkDecision>& decisions) {
+                                         std::vector<LinkDecision>& decisions,
+                                         MovedInodeRestrictor& restrictor) {
   using Location = std::pair<InodeNumber, std::string>;
   absl::flat_hash_set<Location> marked_links;
   for (const LinkDecision& decision : decisions) {
@@ -79,11 +80,16 @@ void OutdatedCopyCheck::check_link_count(const rules::Resolution& resolution,
   }
   if (std::ssize(evictions) <= surplus_count) {
     absl::c_move(evictions, std::back_inserter(decisions));
-  } else {
-    decisions.push_back(
-        rules::make_restriction({Finding::kLocationUncertain,
-                                 fmt::format("{} of its hard links may have been removed", surplus_count)}));
+    return;
   }
+  rules::FindingNote note{Finding::kLocationUncertain,
+                          fmt::format("{} of its hard links may have been removed", surplus_count)};
+  const bool is_exposed = resolution.lost_reason || absl::c_any_of(evictions, [&](const LinkDecision& link) {
+                            return restrictor.exposes_inode(false, resolution.location->parent, link.parent,
+                                                            resolution.summary->uid, false);
+                          });
+  decisions.push_back(is_exposed ? rules::make_restriction(std::move(note))
+                                 : LinkDecision{.kind = LinkDecision::kNoted, .note = std::move(note)});
 }
 
 }  // namespace nsrebuild::planner

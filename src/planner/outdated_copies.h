@@ -4,6 +4,7 @@
 
 #include "planner/emitter.h"
 #include "planner/journal_authority.h"
+#include "planner/moved_file_access.h"
 
 namespace nsrebuild::planner {
 
@@ -17,8 +18,9 @@ class OutdatedCopyCheck {
   void check_candidates(std::span<const rules::Candidate> candidates);
   // If more names survive `decisions` than nlink counts, the surplus is among the marked links or, if a
   // complete journal covers the inode, among the links that none covers. Evicts those, or restricts the file
-  // if they are more than the surplus.
-  void check_link_count(const rules::Resolution& resolution, std::vector<rules::LinkDecision>& decisions);
+  // if they are more than the surplus and further users can reach one.
+  void check_link_count(const rules::Resolution& resolution, std::vector<rules::LinkDecision>& decisions,
+                        MovedInodeRestrictor& restrictor);
 
  private:
   bool may_be_outdated(const rules::AttributeCopy& copy, const evidence::Claim& link);

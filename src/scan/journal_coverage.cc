@@ -11,8 +11,12 @@ void CoverageTracker::add_event(const cephfs::JournalEvent& event, cephfs::ByteR
     coverage_.last_seconds = std::max(coverage_.last_seconds, stamp->seconds);
     if (contiguous_entries_->end == entry.end) coverage_.complete_seconds = stamp->seconds;
   }
+  if (const cephfs::MetaBlob* metablob = event.get_metablob())
+    may_have_merged_subtrees_ |= metablob->renamed_directory != 0;
   if (const auto* map = std::get_if<cephfs::SubtreeMapEvent>(&event.body)) {
     coverage_.boundaries.clear();
+    coverage_.uncertain_roots.clear();
+    may_have_merged_subtrees_ = !map->ambiguous_subtrees.empty();
     for (const auto& [root, bounds] : map->subtrees) {
       import_subtree(root, bounds);
       if (std::ranges::count(map->ambiguous_subtrees, root) > 0) importing_bounds_[root] = bounds;
@@ -20,6 +24,8 @@ void CoverageTracker::add_event(const cephfs::JournalEvent& event, cephfs::ByteR
   } else if (const auto* start = std::get_if<cephfs::ImportStartEvent>(&event.body)) {
     // The event has every dirty dentry of the subtree, which is frozen until the import ends.
     import_subtree(start->base, start->bounds);
+    coverage_.uncertain_roots.erase(start->base);
+    may_have_merged_subtrees_ = true;
     importing_bounds_[start->base] = start->bounds;
   } else if (const auto* finish = std::get_if<cephfs::ImportFinishEvent>(&event.body)) {
     const auto import = importing_bounds_.extract(finish->base);
@@ -44,6 +50,9 @@ void CoverageTracker::export_subtree(cephfs::DirfragId base, const std::vector<c
     return boundary.first.inode == base.inode && base.frag.contains(boundary.first.frag);
   });
   coverage_.boundaries[base] = false;
+  for (const auto& [dirfrag, is_root] : coverage_.boundaries) {
+    if (is_root && may_have_merged_subtrees_) coverage_.uncertain_roots.insert(dirfrag);
+  }
   for (const cephfs::DirfragId bound : bounds) {
     const auto boundary = coverage_.boundaries.try_emplace(bound, true).first;
     if (!boundary->second) coverage_.boundaries.erase(boundary);

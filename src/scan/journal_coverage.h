@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "cephfs/journal.h"
 #include "cephfs/journal_event.h"
@@ -16,7 +17,9 @@ struct JournalCoverage {
   // The stamp of the last event before the first lost entry, or 0 if the first entry may be lost.
   uint32_t complete_seconds = 0;
   uint32_t last_seconds = 0;  // The newest stamp.
-  NSREBUILD_FIELDS(boundaries, complete_seconds, last_seconds)
+  // The roots that may have merged into an enclosing subtree, and left the rank with that.
+  std::set<cephfs::DirfragId> uncertain_roots;
+  NSREBUILD_FIELDS(boundaries, complete_seconds, last_seconds, uncertain_roots)
 };
 // Key: the rank.
 constexpr Dataset<JournalCoverage> kJournalCoverageDataset{"journal_coverage"};
@@ -32,6 +35,7 @@ class CoverageTracker {
   void export_subtree(cephfs::DirfragId base, const std::vector<cephfs::DirfragId>& bounds);
 
   JournalCoverage coverage_;
+  bool may_have_merged_subtrees_ = false;  // An import or a rename follows the last subtree map.
   std::map<cephfs::DirfragId, std::vector<cephfs::DirfragId>> importing_bounds_;  // By base.
   std::optional<cephfs::ByteRange> contiguous_entries_;                           // From the first one on.
 };

@@ -211,7 +211,7 @@ void place_inodes(engine::TaskContext& context) {
             continue;
           }
           stale_links.cancel_stale_links(*resolution, decisions);
-          outdated_copies.check_link_count(*resolution, decisions);
+          outdated_copies.check_link_count(*resolution, decisions, restrictor);
           if (resolution->file.sequence_change == rules::SequenceChange::kSchedulesTruncation) {
             rules::schedule_truncation(*resolution,
                                        sequence_reader.is_erasure_coded(resolution->file.layout.pool));

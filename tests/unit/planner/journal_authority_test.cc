@@ -161,6 +161,7 @@ TEST_F(JournalAuthorityTest, LinkBeyondALinkCountThatMayBeOutdatedStays) {
 
 TEST_F(JournalAuthorityTest, FileIsRestrictedIfEitherOfTwoLinksWasRemoved) {
   link_file_in_c({"first", "second"}, 2);
+  fs.edit_dentry(kRoot, "c", [](cephfs::Dentry& dentry) { dentry.store.inode.mode = S_IFDIR | 0755; });
   lose_journal(0);
   recover();
   EXPECT_EQ(find_inode("/c/first"), file);
