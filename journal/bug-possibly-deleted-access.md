@@ -11,6 +11,7 @@ survived. The plan linked it at the public name with mode 0644 and the new data.
 
 **Rejected.** lost+found: nearly all such files were only renamed, and their owners would not find them.
 
-**Cost.** One `chmod` for each, from the mode in the finding.
+**Cost.** One `chmod` for each, from the mode in the finding. A directory also stays closed in snapshots that precede its move, which a tester, a model, showed with
+`test_possibly_deleted_in_snapshot.py`. That has an expected failure: the exposure was worse, so the fix stays.
 
 **Test.** `test_possibly_deleted_access.py`.

@@ -20,16 +20,18 @@ def get_attributes(dentry):
 
 
 def has_reported_restriction(record, actual, expected):
-    """Returns whether an uncertain move has cleared exactly the group and other bits, with a finding."""
-    code = "descendant-override" if stat.S_ISDIR(actual.mode) else "inode-reused"
-    return (
-        actual.location[0] != expected.location[0]
-        and get_attributes(actual) == {**get_attributes(expected), "mode": oct(expected.mode & ~0o077)}
-        and any(
-            (finding["code"], int(finding["inode"], 16)) == (code, actual.inode)
-            and f"mode {stat.S_IMODE(expected.mode):04o} becomes" in finding.get("detail", "")
-            for finding in read_findings(record)
-        )
+    """Returns whether an uncertain name has cleared exactly the group and other bits, with a finding."""
+    codes = {"possibly-deleted"}
+    if actual.location[0] != expected.location[0]:
+        codes.add("descendant-override" if stat.S_ISDIR(actual.mode) else "inode-reused")
+    return get_attributes(actual) == {
+        **get_attributes(expected),
+        "mode": oct(expected.mode & ~0o077),
+    } and any(
+        finding["code"] in codes
+        and int(finding["inode"], 16) == actual.inode
+        and f"mode {stat.S_IMODE(expected.mode):04o} becomes" in finding.get("detail", "")
+        for finding in read_findings(record)
     )
 
 

@@ -1,0 +1,50 @@
+"""The restriction of a `possibly-deleted` directory does not close it in a snapshot from before its move.
+
+The intact dirfrag of its former parent was stored after the snapshot and the move.
+"""
+
+import stat
+
+import pytest
+
+from harness import damage
+from harness.objects import read_object
+
+SNAPSHOT_PATH = "/site/.snap/nightly/public/study"
+
+
+@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged-tail", "control-intact-journal"])
+def test_earlier_snapshot_keeps_the_mode(start_cluster, is_damaged):
+    cluster = start_cluster(device_access=True)
+    with cluster.mount_client() as client:
+        client.make_directories("/site/public/study")
+        client.make_directories("/site/archive")
+        client.write_file("/site/public/study/table", b"records")
+        client.write_file("/site/public/other")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.write_file("/site/public/study/readme", b"text")
+    with cluster.mount_client() as client:
+        client.mkdir("/site/.snap/nightly", 0o755)
+    name = damage.list_journal_objects(cluster, 0)[-1]
+    offset = len(read_object(cluster.open_pool(cluster.metadata_pool), name))
+    with cluster.mount_client() as client:
+        client.rename("/site/public/study", "/site/archive/study")
+        client.chmod("/site/public/other", 0o640)
+    # Trimming an earlier log segment stores the dirfrag in the same way.
+    cluster.run_mds_command(0, "flush_path", path="/site/public/other")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    if is_damaged:
+        damage.overwrite_object(cluster, name, offset)
+    cluster.recover_filesystem()
+    records = [
+        (record["code"], record.get("path"), record.get("detail")) for record in cluster.read_audit_log()
+    ]
+    print(records)
+
+    with cluster.mount_client() as client:
+        client.chmod("/site/public/study" if is_damaged else "/site/archive/study", 0o755)
+    with cluster.mount_client() as client:
+        mode = stat.S_IMODE(client.lstat(SNAPSHOT_PATH).st_mode)
+    assert oct(mode) == "0o755", "the snapshot stays closed after the directory's mode is restored"
