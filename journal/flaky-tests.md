@@ -65,3 +65,11 @@ The first `query_pg` repeated its command through the harness's connection, and 
 that fails does not make librados fetch a newer OSD map. The `ceph` program had hidden this, since it connects each time.
 
 Repeating failed tests in CI was rejected, because it also hides the product's races.
+
+## Two failures that did not repeat
+
+Both were in one run of 471 tests, at a load average above 100 on 32 cores.
+
+- `test_snapshot_keeps_a_directory_that_left_its_parent_later[rmdir]` found the snapshot empty. The daemons' logs have no error, and the audit log was not kept. 215 further runs passed,
+  which explains nothing. By reading, no rule that had just changed applies to a directory in a stray. It may be a real loss that depends on how far the two ranks had got.
+- `ceph-objectstore-tool --op remove` of Ceph 16 did not exit within 300 s in `test_snapshots_lost_clones.py`.

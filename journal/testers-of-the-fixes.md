@@ -1,0 +1,15 @@
+# The testers of the first fixes after 0.4.0
+
+All were models, on Ceph 16.2.15, and none had written the code that it tested. Each find has its own entry, or an expected failure.
+
+| Part | Code | Load | Finds |
+|---|---|---|---|
+| Clients' record against the promises, with three monitors, cephx, and full and erasure-coded pools | 0.4.0 | About 80,000 mount calls, and 52 rounds of commands under faults | 4 |
+| The rebuilt tree on four ranks | 0.4.0 | 315 random recoveries | 8 |
+| The operator's tools | 0.4.0 | 136 rounds of concurrent commands under faults, and 287 backups | 6 groups |
+| The mount | Its first fixes | Directed histories | 5, of which 3 were regressions |
+| Backup and restore | Their first fixes | Directed histories | 8, of which 7 included regressions |
+| The rebuilt tree | Its first fixes | Directed and random histories | 5, all regressions |
+| Bad disks | Their first fixes | Directed faults | 3 |
+
+More than half of what the fixes' testers found was caused by the fixes. The corrections of those regressions, and the fixes that landed after a tester had begun, have had no tester yet.
