@@ -9,6 +9,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 - [ambiguous-backtraces](ambiguous-backtraces.md): A newer backtrace that may not record a rename
 - [file-recovery](file-recovery.md): Sizes, layouts and times
 - [fnode-versions](fnode-versions.md): When a stored fnode's version is believed
+- [journal-authority](journal-authority.md): Which of an inode's records can be missing
 - [journal-evidence](journal-evidence.md): When a journal entry does not prove that an inode exists
 - [last-writer](last-writer.md): What an object's last writer may decide
 - [log-salvage](log-salvage.md): Which entries of a damaged journal are live
@@ -83,6 +84,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 - [job-replacement](job-replacement.md): Replacing a half-published job
 - [half-written-moves](half-written-moves.md): Half-written moves
 - [inherited-findings](inherited-findings.md): Findings of a replaced job
+- [successor-design](successor-design.md): What a job inherits from a half-published one
 
 ## The mount
 
@@ -144,39 +146,43 @@ the time at which they were written, and the [manual](../README.md) describes th
 - [source-structure](source-structure.md): Rules apart from I/O, and typed datasets
 - [new-user-trial](new-user-trial.md): New-user trial
 - [oracle-review](oracle-review.md): Findings that excused real losses
+- [testers-of-the-fixes](testers-of-the-fixes.md): The testers of the first fixes after 0.4.0
 
 ## Bugs
 
 ### Names, renames and versions
 
 [alternate-names](bug-alternate-names.md), [changed-btime](bug-changed-btime.md), [corrupt-mdsdir-backtrace](bug-corrupt-mdsdir-backtrace.md),
-[damaged-backtrace-version](bug-damaged-backtrace-version.md), [damaged-inode-version](bug-damaged-inode-version.md),
-[damaged-version-bytes](bug-damaged-version-bytes.md), [directory-renamed-back](bug-directory-renamed-back.md),
-[duplicated-primary-dentry](bug-duplicated-primary-dentry.md), [export-of-sibling-fragment](bug-export-of-sibling-fragment.md),
-[fnode-ahead-of-entries](bug-fnode-ahead-of-entries.md), [injected-dentries](bug-injected-dentries.md),
-[obsolete-peer-rename](bug-obsolete-peer-rename.md), [peer-rename-of-file](bug-peer-rename-of-file.md), [pending-backtrace](bug-pending-backtrace.md),
+[cycle-before-cut](bug-cycle-before-cut.md), [damaged-backtrace-version](bug-damaged-backtrace-version.md),
+[damaged-inode-version](bug-damaged-inode-version.md), [damaged-version-bytes](bug-damaged-version-bytes.md),
+[directory-renamed-back](bug-directory-renamed-back.md), [duplicated-primary-dentry](bug-duplicated-primary-dentry.md),
+[export-of-sibling-fragment](bug-export-of-sibling-fragment.md), [fnode-ahead-of-entries](bug-fnode-ahead-of-entries.md),
+[injected-dentries](bug-injected-dentries.md), [move-into-lost-dirfrag](bug-move-into-lost-dirfrag.md), [obsolete-peer-rename](bug-obsolete-peer-rename.md),
+[outdated-journal-copy](bug-outdated-journal-copy.md), [peer-rename-of-file](bug-peer-rename-of-file.md), [pending-backtrace](bug-pending-backtrace.md),
 [renames-after-data-scan](bug-renames-after-data-scan.md), [second-recovery-statistics](bug-second-recovery-statistics.md),
-[uncommitted-peer-rename](bug-uncommitted-peer-rename.md), [unknown-rename-destination](bug-unknown-rename-destination.md),
-[users-lost-found](bug-users-lost-found.md)
+[shared-number-of-private-file](bug-shared-number-of-private-file.md), [uncommitted-peer-rename](bug-uncommitted-peer-rename.md),
+[unknown-rename-destination](bug-unknown-rename-destination.md), [users-lost-found](bug-users-lost-found.md)
 
 ### Deleted files and hard links
 
-[ctime-of-rolled-back-link](bug-ctime-of-rolled-back-link.md), [live-directory-in-deleted-directory](bug-live-directory-in-deleted-directory.md),
+[ctime-of-rolled-back-link](bug-ctime-of-rolled-back-link.md), [hard-link-removed-in-lost-journal](bug-hard-link-removed-in-lost-journal.md),
+[live-directory-in-deleted-directory](bug-live-directory-in-deleted-directory.md), [live-file-called-deleted](bug-live-file-called-deleted.md),
 [live-file-called-leaked](bug-live-file-called-leaked.md), [live-file-in-deleted-directory](bug-live-file-in-deleted-directory.md),
-[peer-link-in-purged-directory](bug-peer-link-in-purged-directory.md), [promoted-link-duplicates-inode](bug-promoted-link-duplicates-inode.md),
-[purged-before-export](bug-purged-before-export.md), [purged-directory-counts-as-damage](bug-purged-directory-counts-as-damage.md),
-[purged-entry-of-removed-directory](bug-purged-entry-of-removed-directory.md),
-[removed-directory-cancels-departed-file](bug-removed-directory-cancels-departed-file.md), [removed-peer-link](bug-removed-peer-link.md)
+[peer-link-in-purged-directory](bug-peer-link-in-purged-directory.md), [possibly-deleted-access](bug-possibly-deleted-access.md),
+[promoted-link-duplicates-inode](bug-promoted-link-duplicates-inode.md), [purged-before-export](bug-purged-before-export.md),
+[purged-directory-counts-as-damage](bug-purged-directory-counts-as-damage.md), [purged-entry-of-removed-directory](bug-purged-entry-of-removed-directory.md),
+[removed-directory-cancels-departed-file](bug-removed-directory-cancels-departed-file.md), [removed-peer-link](bug-removed-peer-link.md),
+[replaced-file-with-link](bug-replaced-file-with-link.md)
 
 ### File sizes, data and times
 
 [append-after-rebuilt-size](bug-append-after-rebuilt-size.md), [converted-inline-data](bug-converted-inline-data.md),
 [erasure-coded-full-object](bug-erasure-coded-full-object.md), [erasure-coded-last-object](bug-erasure-coded-last-object.md),
 [erasure-coded-overwrite](bug-erasure-coded-overwrite.md), [explicit-mtime-of-open-file](bug-explicit-mtime-of-open-file.md),
-[finished-truncation](bug-finished-truncation.md), [hidden-truncate-sequence](bug-hidden-truncate-sequence.md),
-[lost-inline-data](bug-lost-inline-data.md), [open-file-mtime](bug-open-file-mtime.md),
-[probed-object-in-namespace](bug-probed-object-in-namespace.md), [rebuilt-size-after-truncation](bug-rebuilt-size-after-truncation.md),
-[recreated-first-object](bug-recreated-first-object.md), [stray-truncation](bug-stray-truncation.md),
+[finished-truncation](bug-finished-truncation.md), [hidden-truncate-sequence](bug-hidden-truncate-sequence.md), [leftover-objects](bug-leftover-objects.md),
+[lost-inline-data](bug-lost-inline-data.md), [open-file-mtime](bug-open-file-mtime.md), [probed-object-in-namespace](bug-probed-object-in-namespace.md),
+[rebuilt-size-after-truncation](bug-rebuilt-size-after-truncation.md), [recreated-first-object](bug-recreated-first-object.md),
+[stray-truncation](bug-stray-truncation.md), [unreported-absent-objects](bug-unreported-absent-objects.md),
 [whiteout-truncate-sequence](bug-whiteout-truncate-sequence.md), [writes-after-rebuilt-size](bug-writes-after-rebuilt-size.md),
 [xattr-write-before-failed-start](bug-xattr-write-before-failed-start.md)
 
@@ -209,31 +215,39 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ### Agents, monitors and OSDs
 
-[agent-without-monitors](bug-agent-without-monitors.md), [broken-agent](bug-broken-agent.md), [class-rate-limit](bug-class-rate-limit.md),
-[crashed-agents-lengthen-timeouts](bug-crashed-agents-lengthen-timeouts.md), [descriptor-limit](bug-descriptor-limit.md),
+[adopted-revoked-run](bug-adopted-revoked-run.md), [agent-without-monitors](bug-agent-without-monitors.md), [broken-agent](bug-broken-agent.md),
+[changed-monitor-map](bug-changed-monitor-map.md), [class-rate-limit](bug-class-rate-limit.md),
+[crashed-agents-lengthen-timeouts](bug-crashed-agents-lengthen-timeouts.md), [damaged-manifest](bug-damaged-manifest.md),
+[damaged-primary-table](bug-damaged-primary-table.md), [descriptor-limit](bug-descriptor-limit.md), [late-manager-reply](bug-late-manager-reply.md),
 [outdated-osd-map](bug-outdated-osd-map.md), [overwritten-class-file](bug-overwritten-class-file.md),
 [partly-cut-off-coordinator](bug-partly-cut-off-coordinator.md), [pg-split-during-scan](bug-pg-split-during-scan.md),
-[small-max-write-size](bug-small-max-write-size.md), [unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md),
-[unreachable-monitor](bug-unreachable-monitor.md), [wait-after-recreated-pg](bug-wait-after-recreated-pg.md)
+[reads-without-deadline](bug-reads-without-deadline.md), [replica-read-abort](bug-replica-read-abort.md), [small-max-write-size](bug-small-max-write-size.md),
+[unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md), [unreachable-monitor](bug-unreachable-monitor.md),
+[unread-copy-overwritten](bug-unread-copy-overwritten.md), [wait-after-recreated-pg](bug-wait-after-recreated-pg.md), [write-size](bug-write-size.md)
 
 ### Fencing, outside writes and reopening
 
-[abort-of-registered-rank](bug-abort-of-registered-rank.md), [clean-stop](bug-clean-stop.md), [cleared-blocklist](bug-cleared-blocklist.md),
+[abort-of-registered-rank](bug-abort-of-registered-rank.md), [answer-of-refused-command](bug-answer-of-refused-command.md), [clean-stop](bug-clean-stop.md),
+[cleared-blocklist](bug-cleared-blocklist.md), [client-reconnected-before-answer](bug-client-reconnected-before-answer.md),
 [clients-of-legacy-journal](bug-clients-of-legacy-journal.md), [failover-after-clean-stop](bug-failover-after-clean-stop.md),
 [interrupted-activation](bug-interrupted-activation.md), [interrupted-rank-registration](bug-interrupted-rank-registration.md),
-[long-blocklist-entries](bug-long-blocklist-entries.md), [mds-in-mid-job](bug-mds-in-mid-job.md),
+[later-session-blocklisted](bug-later-session-blocklisted.md), [long-blocklist-entries](bug-long-blocklist-entries.md), [mds-in-mid-job](bug-mds-in-mid-job.md),
 [object-lost-after-scan](bug-object-lost-after-scan.md), [outlived-activation](bug-outlived-activation.md),
 [outside-write-after-own-writes](bug-outside-write-after-own-writes.md), [registration-with-standby-replay](bug-registration-with-standby-replay.md),
-[rollback-after-clean-stop](bug-rollback-after-clean-stop.md), [split-taken-for-outside-write](bug-split-taken-for-outside-write.md)
+[rollback-after-clean-stop](bug-rollback-after-clean-stop.md), [split-taken-for-outside-write](bug-split-taken-for-outside-write.md),
+[unversioned-pg-changes](bug-unversioned-pg-changes.md)
 
 ### Replaced jobs and earlier plans
 
-[earlier-plans](bug-earlier-plans.md), [former-stray-after-interrupted-publication](bug-former-stray-after-interrupted-publication.md),
-[kept-inferred-owners](bug-kept-inferred-owners.md), [kept-repair-ended-the-incident](bug-kept-repair-ended-the-incident.md),
-[owner-set-after-inference](bug-owner-set-after-inference.md), [partial-purge-after-restart](bug-partial-purge-after-restart.md),
+[damage-hidden-by-repair](bug-damage-hidden-by-repair.md), [earlier-plans](bug-earlier-plans.md),
+[former-stray-after-interrupted-publication](bug-former-stray-after-interrupted-publication.md), [kept-inferred-owners](bug-kept-inferred-owners.md),
+[kept-repair-ended-the-incident](bug-kept-repair-ended-the-incident.md), [old-journal-after-replacement](bug-old-journal-after-replacement.md),
+[options-of-earlier-release](bug-options-of-earlier-release.md), [owner-set-after-inference](bug-owner-set-after-inference.md),
+[partial-purge-after-restart](bug-partial-purge-after-restart.md), [partial-snapshot-repair](bug-partial-snapshot-repair.md),
 [plan-of-earlier-build](bug-plan-of-earlier-build.md), [queued-purge-after-restart](bug-queued-purge-after-restart.md),
-[queued-purge-with-unpublished-directory](bug-queued-purge-with-unpublished-directory.md), [stale-job-drops-options](bug-stale-job-drops-options.md),
-[tied-dentries](bug-tied-dentries.md)
+[queued-purge-with-unpublished-directory](bug-queued-purge-with-unpublished-directory.md), [reads-for-inherited-findings](bug-reads-for-inherited-findings.md),
+[refusal-converts-job](bug-refusal-converts-job.md), [stale-job-drops-options](bug-stale-job-drops-options.md), [tied-dentries](bug-tied-dentries.md),
+[unswitched-writes](bug-unswitched-writes.md), [upgraded-agent](bug-upgraded-agent.md)
 
 ### Damaged job state, and finding the job
 
@@ -256,72 +270,82 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 [backtrace-of-snapshot-inode](bug-backtrace-of-snapshot-inode.md), [clone-read-at-removed-id](bug-clone-read-at-removed-id.md),
 [clones-without-a-name](bug-clones-without-a-name.md), [cycle-in-snapshot](bug-cycle-in-snapshot.md), [damaged-last-snap](bug-damaged-last-snap.md),
-[damaged-snap-realm](bug-damaged-snap-realm.md), [exported-mkdir](bug-exported-mkdir.md), [finding-names-successor](bug-finding-names-successor.md),
-[foreign-clone-id](bug-foreign-clone-id.md), [gap-between-old-inodes](bug-gap-between-old-inodes.md),
-[inode-leaves-snapshot](bug-inode-leaves-snapshot.md), [journaled-rename-under-snapshot](bug-journaled-rename-under-snapshot.md),
-[live-file-with-snapshot-backtrace](bug-live-file-with-snapshot-backtrace.md), [lost-clones-unreported](bug-lost-clones-unreported.md),
-[lost-data-of-remote-snapshot-dentry](bug-lost-data-of-remote-snapshot-dentry.md), [lost-link-removal](bug-lost-link-removal.md),
-[osd-map-removes-live-snapshot](bug-osd-map-removes-live-snapshot.md), [promoted-link-changes-snapshot](bug-promoted-link-changes-snapshot.md),
-[punched-file-in-snapshot](bug-punched-file-in-snapshot.md), [purged-inode-of-invisible-snapshot](bug-purged-inode-of-invisible-snapshot.md),
-[rebuilt-subvolume-links](bug-rebuilt-subvolume-links.md), [removed-snapshot-returns](bug-removed-snapshot-returns.md),
-[replica-discards-old-inodes](bug-replica-discards-old-inodes.md), [rotated-snapshot-names](bug-rotated-snapshot-names.md),
-[second-snapshot-dentry](bug-second-snapshot-dentry.md), [skipped-snapshot-ids-of-replaced-job](bug-skipped-snapshot-ids-of-replaced-job.md),
-[snap-table-replayed-twice](bug-snap-table-replayed-twice.md), [snapshot-before-open](bug-snapshot-before-open.md),
-[snapshot-behind-table-gap](bug-snapshot-behind-table-gap.md),
-[snapshot-id-reused-after-journal-reset](bug-snapshot-id-reused-after-journal-reset.md),
-[snapshot-loss-without-count](bug-snapshot-loss-without-count.md),
+[damaged-snap-realm](bug-damaged-snap-realm.md), [deleted-file-in-snapshot](bug-deleted-file-in-snapshot.md),
+[duplicate-snapshot-inode](bug-duplicate-snapshot-inode.md), [exported-mkdir](bug-exported-mkdir.md), [finding-names-successor](bug-finding-names-successor.md),
+[foreign-clone-id](bug-foreign-clone-id.md), [gap-between-old-inodes](bug-gap-between-old-inodes.md), [headerless-snapshot](bug-headerless-snapshot.md),
+[inferred-entry-realm](bug-inferred-entry-realm.md), [inode-leaves-snapshot](bug-inode-leaves-snapshot.md),
+[journaled-rename-under-snapshot](bug-journaled-rename-under-snapshot.md), [live-file-with-snapshot-backtrace](bug-live-file-with-snapshot-backtrace.md),
+[lost-clones-unreported](bug-lost-clones-unreported.md), [lost-data-of-remote-snapshot-dentry](bug-lost-data-of-remote-snapshot-dentry.md),
+[lost-link-removal](bug-lost-link-removal.md), [moved-file-access](bug-moved-file-access.md),
+[osd-map-removes-live-snapshot](bug-osd-map-removes-live-snapshot.md), [peer-link-in-snapshot](bug-peer-link-in-snapshot.md),
+[promoted-link-changes-snapshot](bug-promoted-link-changes-snapshot.md), [punched-file-in-snapshot](bug-punched-file-in-snapshot.md),
+[purged-inode-of-invisible-snapshot](bug-purged-inode-of-invisible-snapshot.md), [queued-stray-truncation](bug-queued-stray-truncation.md),
+[rebuilt-directory-in-snapshot](bug-rebuilt-directory-in-snapshot.md), [rebuilt-subvolume-links](bug-rebuilt-subvolume-links.md),
+[removed-link-in-snapshot](bug-removed-link-in-snapshot.md), [removed-snapshot-ids](bug-removed-snapshot-ids.md),
+[removed-snapshot-returns](bug-removed-snapshot-returns.md), [replica-discards-old-inodes](bug-replica-discards-old-inodes.md),
+[rotated-snapshot-names](bug-rotated-snapshot-names.md), [second-snapshot-dentry](bug-second-snapshot-dentry.md),
+[skipped-snapshot-ids-of-replaced-job](bug-skipped-snapshot-ids-of-replaced-job.md), [snap-table-replayed-twice](bug-snap-table-replayed-twice.md),
+[snapshot-before-open](bug-snapshot-before-open.md), [snapshot-behind-table-gap](bug-snapshot-behind-table-gap.md),
+[snapshot-id-reused-after-journal-reset](bug-snapshot-id-reused-after-journal-reset.md), [snapshot-loss-without-count](bug-snapshot-loss-without-count.md),
 [snapshot-of-empty-directory-vanishes](bug-snapshot-of-empty-directory-vanishes.md),
-[snapshot-prepared-before-lost-tail](bug-snapshot-prepared-before-lost-tail.md)
+[snapshot-prepared-before-lost-tail](bug-snapshot-prepared-before-lost-tail.md), [subvolume-hard-link](bug-subvolume-hard-link.md)
 
 ### Commands, advice and packages
 
 [advice-in-summary-and-json](bug-advice-in-summary-and-json.md), [advice-with-reader-key](bug-advice-with-reader-key.md),
 [advised-commands](bug-advised-commands.md), [advised-restart-options](bug-advised-restart-options.md), [client-host-name](bug-client-host-name.md),
 [cluster-name-ignored](bug-cluster-name-ignored.md), [command-output](bug-command-output.md), [concurrent-commands](bug-concurrent-commands.md),
-[hidden-wait-reason](bug-hidden-wait-reason.md), [interrupted-restart](bug-interrupted-restart.md), [old-librados](bug-old-librados.md),
-[package-without-known-issues](bug-package-without-known-issues.md), [repeated-recover](bug-repeated-recover.md), [runbook-keys](bug-runbook-keys.md),
+[conf-metavariables](bug-conf-metavariables.md), [device-access-scope](bug-device-access-scope.md), [hidden-wait-reason](bug-hidden-wait-reason.md),
+[interrupt-in-pipeline](bug-interrupt-in-pipeline.md), [interrupted-restart](bug-interrupted-restart.md), [key-scope](bug-key-scope.md),
+[metrics-path](bug-metrics-path.md), [old-librados](bug-old-librados.md), [package-without-known-issues](bug-package-without-known-issues.md),
+[preflight-verdict](bug-preflight-verdict.md), [repeated-recover](bug-repeated-recover.md), [runbook-keys](bug-runbook-keys.md),
 [space-estimate](bug-space-estimate.md), [state-pool-settings](bug-state-pool-settings.md), [status-of-two-instants](bug-status-of-two-instants.md),
 [stretch-state-pool](bug-stretch-state-pool.md), [subtree-renamed-by-mount](bug-subtree-renamed-by-mount.md)
 
 ### `verify`, `cleanup` and `undo`
 
 [cleanup-after-deleted-predecessor](bug-cleanup-after-deleted-predecessor.md), [cleanup-after-lost-job-object](bug-cleanup-after-lost-job-object.md),
+[cleanup-and-change-log](bug-cleanup-and-change-log.md), [cleanup-of-unserved-repair](bug-cleanup-of-unserved-repair.md),
 [cleanup-races-with-resume](bug-cleanup-races-with-resume.md), [cleanup-with-reader-key](bug-cleanup-with-reader-key.md),
-[late-placeholder](bug-late-placeholder.md), [objects-after-cleanup](bug-objects-after-cleanup.md),
-[reads-for-deleted-job](bug-reads-for-deleted-job.md), [runbook-cleanup-of-unplanned-job](bug-runbook-cleanup-of-unplanned-job.md),
+[late-placeholder](bug-late-placeholder.md), [objects-after-cleanup](bug-objects-after-cleanup.md), [reads-for-deleted-job](bug-reads-for-deleted-job.md),
+[repeated-undo](bug-repeated-undo.md), [runbook-cleanup-of-unplanned-job](bug-runbook-cleanup-of-unplanned-job.md),
 [undo-after-clean-stop](bug-undo-after-clean-stop.md), [undo-removes-restored-data](bug-undo-removes-restored-data.md),
 [verify-during-audit](bug-verify-during-audit.md), [verify-during-replacement](bug-verify-during-replacement.md),
 [verify-false-success](bug-verify-false-success.md), [verify-state](bug-verify-state.md)
 
 ### Reports, `audit` and `explain`
 
-[audit-export-size](bug-audit-export-size.md), [audit-former-paths](bug-audit-former-paths.md),
-[audit-into-shared-pipe](bug-audit-into-shared-pipe.md), [audit-log-deleted](bug-audit-log-deleted.md),
-[explain-after-split](bug-explain-after-split.md), [explain-snapshot-file](bug-explain-snapshot-file.md),
+[audit-export-size](bug-audit-export-size.md), [audit-former-paths](bug-audit-former-paths.md), [audit-into-shared-pipe](bug-audit-into-shared-pipe.md),
+[audit-log-deleted](bug-audit-log-deleted.md), [explain-after-split](bug-explain-after-split.md), [explain-snapshot-file](bug-explain-snapshot-file.md),
 [explain-with-corrupt-predecessor](bug-explain-with-corrupt-predecessor.md), [false-findings-without-damage](bug-false-findings-without-damage.md),
-[lookup-of-pasted-paths](bug-lookup-of-pasted-paths.md), [lost-found-prefix](bug-lost-found-prefix.md),
-[missing-entry-counts](bug-missing-entry-counts.md), [report-files](bug-report-files.md), [report-of-renamed-bucket](bug-report-of-renamed-bucket.md),
-[report-of-replaced-job](bug-report-of-replaced-job.md), [report-omits-undecryptable-files](bug-report-omits-undecryptable-files.md),
-[report-with-intact-predecessor](bug-report-with-intact-predecessor.md), [summary-omits-replaced-job](bug-summary-omits-replaced-job.md)
+[false-intact-answers](bug-false-intact-answers.md), [false-no-damage](bug-false-no-damage.md), [late-redo-time](bug-late-redo-time.md),
+[lookup-of-pasted-paths](bug-lookup-of-pasted-paths.md), [lost-found-prefix](bug-lost-found-prefix.md), [missing-entry-counts](bug-missing-entry-counts.md),
+[private-names-in-split-reports](bug-private-names-in-split-reports.md), [report-files](bug-report-files.md),
+[report-of-renamed-bucket](bug-report-of-renamed-bucket.md), [report-of-replaced-job](bug-report-of-replaced-job.md),
+[report-omits-undecryptable-files](bug-report-omits-undecryptable-files.md), [report-with-intact-predecessor](bug-report-with-intact-predecessor.md),
+[summary-omits-replaced-job](bug-summary-omits-replaced-job.md)
 
 ### The mount
 
 [append-after-truncate-size](bug-append-after-truncate-size.md), [clock-offset](bug-clock-offset.md), [failsafe-ratio](bug-failsafe-ratio.md),
 [mixed-view-after-replacement](bug-mixed-view-after-replacement.md), [mount-accounted-directory-mtime](bug-mount-accounted-directory-mtime.md),
-[mount-append-after-takeover](bug-mount-append-after-takeover.md), [mount-cache-before-plan](bug-mount-cache-before-plan.md),
-[mount-damaged-replaced-plan](bug-mount-damaged-replaced-plan.md),
+[mount-append-after-deep-scrub](bug-mount-append-after-deep-scrub.md), [mount-append-after-takeover](bug-mount-append-after-takeover.md),
+[mount-cache-before-plan](bug-mount-cache-before-plan.md), [mount-damaged-replaced-plan](bug-mount-damaged-replaced-plan.md),
 [mount-deep-directory-after-replacement](bug-mount-deep-directory-after-replacement.md),
 [mount-deleted-file-after-journal-reset](bug-mount-deleted-file-after-journal-reset.md), [mount-directory-mtime](bug-mount-directory-mtime.md),
 [mount-empty-file-layout](bug-mount-empty-file-layout.md), [mount-erasure-coded](bug-mount-erasure-coded.md),
 [mount-explicit-directory-mtime](bug-mount-explicit-directory-mtime.md), [mount-file-grown-after-snapshot](bug-mount-file-grown-after-snapshot.md),
-[mount-fragment-limit](bug-mount-fragment-limit.md), [mount-hard-link-during-replacement](bug-mount-hard-link-during-replacement.md),
+[mount-former-writer](bug-mount-former-writer.md), [mount-fragment-limit](bug-mount-fragment-limit.md),
+[mount-fsync-after-dropped-data](bug-mount-fsync-after-dropped-data.md), [mount-hard-link-during-replacement](bug-mount-hard-link-during-replacement.md),
 [mount-hard-links](bug-mount-hard-links.md), [mount-hides-lost-object](bug-mount-hides-lost-object.md),
 [mount-hides-outside-write](bug-mount-hides-outside-write.md), [mount-impossible-transaction](bug-mount-impossible-transaction.md),
 [mount-inline-data](bug-mount-inline-data.md), [mount-killed-before-digest](bug-mount-killed-before-digest.md),
-[mount-move-after-replacement](bug-mount-move-after-replacement.md), [mount-mtime-of-unlisted-directory](bug-mount-mtime-of-unlisted-directory.md),
+[mount-large-truncation](bug-mount-large-truncation.md), [mount-move-after-replacement](bug-mount-move-after-replacement.md),
+[mount-mtime-of-unlisted-directory](bug-mount-mtime-of-unlisted-directory.md), [mount-no-write-back](bug-mount-no-write-back.md),
 [mount-outdated-permissions](bug-mount-outdated-permissions.md), [mount-outdated-size](bug-mount-outdated-size.md),
-[mount-overwrites-snapshot](bug-mount-overwrites-snapshot.md), [mount-partial-truncation](bug-mount-partial-truncation.md),
-[mount-partly-purged-file](bug-mount-partly-purged-file.md), [mount-pending-transaction](bug-mount-pending-transaction.md),
+[mount-overwrites-snapshot](bug-mount-overwrites-snapshot.md), [mount-parent-of-moved-directory](bug-mount-parent-of-moved-directory.md),
+[mount-partial-truncation](bug-mount-partial-truncation.md), [mount-partly-purged-file](bug-mount-partly-purged-file.md),
+[mount-pending-transaction](bug-mount-pending-transaction.md), [mount-private-names](bug-mount-private-names.md),
 [mount-published-directory-mtime](bug-mount-published-directory-mtime.md), [mount-purged-file](bug-mount-purged-file.md),
 [mount-read-during-truncation](bug-mount-read-during-truncation.md), [mount-refused-creation](bug-mount-refused-creation.md),
 [mount-remaining-link-during-replacement](bug-mount-remaining-link-during-replacement.md), [mount-removed-directory](bug-mount-removed-directory.md),
@@ -329,10 +353,20 @@ the time at which they were written, and the [manual](../README.md) describes th
 [mount-rmdir-nonempty](bug-mount-rmdir-nonempty.md), [mount-root-chmod-timeout](bug-mount-root-chmod-timeout.md),
 [mount-size-after-takeover](bug-mount-size-after-takeover.md), [mount-size-before-data](bug-mount-size-before-data.md),
 [mount-sparse-deleted-file](bug-mount-sparse-deleted-file.md), [mount-sparse-file-with-clone](bug-mount-sparse-file-with-clone.md),
-[mount-state-of-erasure-coded-file](bug-mount-state-of-erasure-coded-file.md), [mount-stray-prior-path](bug-mount-stray-prior-path.md),
-[mount-suspended-read](bug-mount-suspended-read.md), [mount-two-views](bug-mount-two-views.md),
-[mount-unexplained-refusal](bug-mount-unexplained-refusal.md), [mount-unlink-after-reintegration](bug-mount-unlink-after-reintegration.md),
-[mount-whiteout](bug-mount-whiteout.md), [two-names-in-mount](bug-two-names-in-mount.md)
+[mount-stale-read-ahead](bug-mount-stale-read-ahead.md), [mount-state-of-erasure-coded-file](bug-mount-state-of-erasure-coded-file.md),
+[mount-stray-prior-path](bug-mount-stray-prior-path.md), [mount-suspended-read](bug-mount-suspended-read.md), [mount-two-views](bug-mount-two-views.md),
+[mount-undo-after-failed-rmdir](bug-mount-undo-after-failed-rmdir.md), [mount-unexplained-refusal](bug-mount-unexplained-refusal.md),
+[mount-unlink-after-reintegration](bug-mount-unlink-after-reintegration.md), [mount-whiteout](bug-mount-whiteout.md),
+[two-names-in-mount](bug-two-names-in-mount.md)
+
+### Backups and `restore-attributes`
+
+[backup-during-split](bug-backup-during-split.md), [backup-identity](bug-backup-identity.md), [backup-of-damaged-metadata](bug-backup-of-damaged-metadata.md),
+[first-backup-fixes](bug-first-backup-fixes.md), [latest-backup-order](bug-latest-backup-order.md),
+[listing-gives-wrong-access](bug-listing-gives-wrong-access.md), [names-that-do-not-return](bug-names-that-do-not-return.md),
+[outdated-source-gives-access](bug-outdated-source-gives-access.md), [restore-ends-at-one-inode](bug-restore-ends-at-one-inode.md),
+[source-precedence](bug-source-precedence.md), [symlink-replacement-race](bug-symlink-replacement-race.md),
+[users-changes-during-restore](bug-users-changes-during-restore.md)
 
 ### The tests themselves
 

@@ -191,6 +191,19 @@ def test_deleted_sparse_file_of_a_snapshot_is_no_damage(cluster):
     assert get_verdict(cluster) == "no-damage", "an undamaged filesystem has another verdict"
 
 
+def test_unwritten_file_in_a_rados_namespace_is_no_damage(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/data")
+        client.setxattr("/data", "ceph.dir.layout.pool_namespace", b"tenant", 0)
+        # The client's check of its permissions creates object 0 of the first file.
+        client.write_file("/data/first", b"data")
+        client.write_file("/data/sparse")
+        client.truncate("/data/sparse", 20)
+    cluster.fail_flushed_filesystem()
+
+    assert get_verdict(cluster) == "no-damage", "an undamaged filesystem has another verdict"
+
+
 @pytest.mark.parametrize("is_unlinked", [False, True])
 def test_file_of_which_only_a_clone_remains_is_damage_unless_it_was_unlinked(cluster, is_unlinked):
     with cluster.mount_client() as client:
