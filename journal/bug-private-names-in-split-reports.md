@@ -17,3 +17,6 @@ The cost: users below a shared directory that has lost its attributes get no pag
 cephx keys remain unknown.
 
 The tests are `tests/e2e/test_report_privacy.py` and `tests/e2e/test_redo_list.py`.
+
+**A regression,** found by a tester, a model, with `test_report_private_group.py`. Taking a directory's owner for a member of every group above it showed a name in another user's 0750 home. Only the groups of
+root's directories now count.

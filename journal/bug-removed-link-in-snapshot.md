@@ -8,6 +8,8 @@
 
 **Fix.** That exception is deleted: the copy of any removed name is restricted if more users can reach it than the file.
 
+**A regression,** found by a tester, a model, in 2 of 8 feature seeds: the links of a file that counts as purged were restricted too. They are exempt, since it has no later data. No reduced test has that history.
+
 **Cost.** The file's other names lose their group and other bits in those snapshots too, since all read one `old_inode`.
 
 **Test.** `test_removed_link_in_snapshot.py`.

@@ -38,13 +38,15 @@ Ownerships list_ownerships(const Ancestry& ancestry, InodeNumber directory, bool
 }
 
 // Whether the owner of `owned` reaches it through `ancestors`. They are taken to be in its group. With
-// `accepts_other_groups`, they are also taken to be in those of `ancestors`, except root's.
+// `accepts_other_groups`, they are also taken to be in those of the `ancestors` that root owns, except its
+// own.
 bool is_reachable_by_owner(const Ownership& owned, std::span<const Ownership> ancestors,
                            bool accepts_other_groups) {
   return owned.uid != 0 && absl::c_all_of(ancestors, [&](const Ownership& ancestor) {
            return ancestor.uid == owned.uid ||
                   has_bits(ancestor, ancestor.gid == owned.gid ? S_IXGRP : S_IXOTH) ||
-                  (accepts_other_groups && ancestor.gid != 0 && has_bits(ancestor, S_IXGRP));
+                  (accepts_other_groups && ancestor.uid == 0 && ancestor.gid != 0 &&
+                   has_bits(ancestor, S_IXGRP));
          });
 }
 

@@ -115,15 +115,19 @@ void restrict_old_inodes(evidence::SnapRange range, cephfs::Dentry& source, Snap
 // Returns the dentry that the inode had at `location`, if `copy` may give access that the inode had lost by
 // then. It is empty for an outdated journaled dentry, whose attributes the plan does not have.
 std::optional<DentrySource> find_former_dentry(const EntryLocation& location, const SnapshotCopy& copy,
-                                               const Resolution& resolution) {
+                                               const Resolution& resolution, const Placement& placement) {
   if (copy.is_inferred || location.parent == resolution.location->parent) return std::nullopt;
   if (serialize(copy.source) == serialize(resolution.source)) {
     if (location != get_source_location(resolution)) return DentrySource{};
     return resolution.location->source > evidence::Source::kDentry ? std::optional(copy.source)
                                                                    : std::nullopt;
   }
-  // The other sources are a losing primary dentry or a removed hard link.
-  return copy.source;
+  // The other sources are a losing primary dentry or a removed hard link. A file that loses all of its links
+  // was purged, so it has no later data.
+  const bool is_losing_primary = absl::c_any_of(placement.removed_links, [&](const StoredLink& link) {
+    return link.is_primary && link.address == copy.source.address;
+  });
+  return is_losing_primary || !placement.lost_reason ? std::optional(copy.source) : std::nullopt;
 }
 
 }  // namespace
@@ -246,7 +250,7 @@ bool restrict_snapshot_copies(const Resolution& resolution, ExposurePredicate is
   for (auto& [parent, dentry] : views.dentries) {
     SnapshotCopy& copy = *dentry.copy;
     const EntryLocation location{parent, dentry.name};
-    const std::optional<DentrySource> source = find_former_dentry(location, copy, resolution);
+    const std::optional<DentrySource> source = find_former_dentry(location, copy, resolution, placement);
     if (!source || !is_exposed(resolution.location->parent, parent, resolution.summary->uid, false)) continue;
     cephfs::Dentry former =
         source->address || !source->encoded_dentry.empty() ? read_source(*source) : cephfs::Dentry{};

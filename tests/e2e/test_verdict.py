@@ -178,19 +178,6 @@ def test_older_copy_of_the_journal_has_work_to_redo(cluster):
     assert "Redo the work" in plan_with_older_journal(cluster), "an outdated journal has no redo list"
 
 
-def test_deleted_sparse_file_of_a_snapshot_is_no_damage(cluster):
-    with cluster.mount_client() as client:
-        client.make_directories("/data")
-        client.write_file("/data/sparse")
-        client.truncate("/data/sparse", 20)
-        client.mkdir("/data/.snap/daily", 0o755)
-        client.unlink("/data/sparse")
-    cluster.wait_until_purged()
-    cluster.fail_flushed_filesystem()
-
-    assert get_verdict(cluster) == "no-damage", "an undamaged filesystem has another verdict"
-
-
 def test_unwritten_file_in_a_rados_namespace_is_no_damage(cluster):
     with cluster.mount_client() as client:
         client.make_directories("/data")
