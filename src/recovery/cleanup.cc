@@ -71,7 +71,7 @@ void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
   store::FilesystemInfo filesystem =
       job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
   // An MDS that holds a rank behind the interlock has served nothing.
-  if (job.holds_interlock()) filesystem.up_ranks.clear();
+  if (!filesystem.up_ranks.empty() && job.holds_interlock()) filesystem.up_ranks.clear();
   const bool is_stale = job.find_stale_reason(filesystem).has_value();
   const bool has_mds_started = !filesystem.up_ranks.empty() || job.has_mds_run(filesystem);
   const bool is_superseded = has_finished_successor(job);

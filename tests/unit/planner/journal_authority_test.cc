@@ -161,6 +161,10 @@ TEST_F(JournalAuthorityTest, LinkBeyondALinkCountThatMayBeOutdatedStays) {
 
 TEST_F(JournalAuthorityTest, FileIsRestrictedIfEitherOfTwoLinksWasRemoved) {
   link_file_in_c({"first", "second"}, 2);
+  const store::ObjectId root_object{kMetadataPool, "", cephfs::format_base_inode_object_name(kRoot)};
+  cephfs::InodeStore root = cephfs::decode_base_inode(fs.read_object(root_object).data);
+  root.inode.mode = S_IFDIR | 0755;
+  fs.write_object({.object = root_object, .replace_data = cephfs::encode_base_inode(root)});
   fs.edit_dentry(kRoot, "c", [](cephfs::Dentry& dentry) { dentry.store.inode.mode = S_IFDIR | 0755; });
   lose_journal(0);
   recover();
