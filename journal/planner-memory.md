@@ -59,6 +59,10 @@ No test shows that vector. The memory tests allow a growth of 24 MiB under their
 A tester (a model) found an excess at a far smaller size, on real Ceph. With 190,000 files, a lost metadata pool, four threads and a limit of 64 MiB, `plan` peaks at 198 MiB if one directory has 140,000 entries,
 and at 131 MiB if the largest has 1,000. The program alone takes 56 MiB. The vector then has under 1 MiB, so the cause is another one, and has not been looked for. `test_rebuilt_directory_memory.py` is its expected failure.
 
+**The test's margin.** CI on Ceph 18 measured a growth of 48.3 MiB for the 128,000 names, above the test's bound of 48; other runs gave about 45 on both releases. The peak is in `build-objects`,
+on top of the heap that `settle-listed-names` leaves with the allocator. That stage held 8,192 names whatever its budget, and now holds fewer under a small one. `build-objects` frees an object's edits and
+planned values earlier. The growth is now 39 to 40 MiB in three runs. Smaller thread caches in tcmalloc saved 8 MiB too, but were not adopted, because they may slow every job.
+
 **Test.** `test_large_directory_memory.py`.
 
 ## A long journal

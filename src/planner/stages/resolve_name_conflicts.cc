@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "base/shortcuts.h"
@@ -32,7 +33,9 @@ using rules::NameDecisions;
 using rules::NameRecord;
 using rules::NameState;
 
-constexpr size_t kNamesPerRead = 8192;
+constexpr size_t kMinNamesPerRead = 1024;
+constexpr size_t kMaxNamesPerRead = 8192;
+constexpr size_t kBytesPerWaitingName = 2048;  // A NameState with one candidate and its stored dentry.
 // The stored entries of one directory that are sorted in memory. The shuffle sorts more.
 constexpr uint64_t kMaxListedEntryCount = 2048;
 
@@ -232,7 +235,7 @@ class NameConflictResolver {
       }
     }
     waiting_.push_back(std::move(state));
-    if (waiting_.size() == kNamesPerRead) resolve_waiting_names();
+    if (waiting_.size() == names_per_read_) resolve_waiting_names();
   }
 
   const std::string* find_stored_value(const NameState& state, cephfs::SnapId last) const {
@@ -342,6 +345,8 @@ class NameConflictResolver {
   bool is_published_ = false;       // Likewise.
   DiscardedUpdateRestrictor discarded_updates_{context_, emitter_.get_settings()};
   OutdatedCopyCheck outdated_copies_{context_, emitter_};
+  const size_t names_per_read_ = std::clamp<size_t>(context_.get_memory_budget() / kBytesPerWaitingName,
+                                                    kMinNamesPerRead, kMaxNamesPerRead);
   std::deque<NameState> waiting_;
   ReadBatch reads_;
 };
