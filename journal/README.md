@@ -370,6 +370,6 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ### The tests themselves
 
-[oracle-lacks-rollback-records](bug-oracle-lacks-rollback-records.md),
+[journal-record-order](bug-journal-record-order.md), [oracle-lacks-rollback-records](bug-oracle-lacks-rollback-records.md),
 [reconnected-client-in-fencing-test](bug-reconnected-client-in-fencing-test.md),
 [split-awaited-before-it-is-stored](bug-split-awaited-before-it-is-stored.md), [untested-thaw](bug-untested-thaw.md)

@@ -36,3 +36,9 @@ Treating every journal-only dentry of a published directory as obsolete would en
 
 The first job pays one write if a data pool has lost objects. A replacement reads the old plan up to three more times, and a few keys of each
 dirfrag that gets a snapshot dentry; that was not timed. A rule that draws a new conclusion from a trace that the repair removes still needs a row in the third mechanism.
+
+## Regressions that remain
+
+A tester, a model, showed with `test_restored_dirfrag_after_replacement.py` and `test_undone_damage_after_replacement.py` that the successor also inherits conclusions which the first job
+has not written. That matters if the operator restores the lost objects after a mount has written. The fixes stay, because the bugs that they end need only a replacement. The untried correction is
+to inherit a conclusion only for directories that the first job may have written. All four cases have expected failures.

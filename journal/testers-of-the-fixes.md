@@ -11,6 +11,7 @@ All were models, on Ceph 16.2.15, and none had written the code that it tested. 
 | Backup and restore | Their first fixes | Directed histories | 8, of which 7 included regressions |
 | The rebuilt tree | Its first fixes | Directed and random histories | 6, all regressions |
 | Bad disks | Their first fixes | Directed faults, and 42 recoveries with re-peering | 5, of which 2 were regressions |
+| Replaced jobs | Their fixes | Directed histories | 4, all regressions |
 | Verdicts and reports | Their fixes | Directed histories | 5, of which 1 was a regression |
 
 More than half of what the fixes' testers found was caused by the fixes. The corrections of those regressions, and the fixes that landed after a tester had begun, have had no tester yet.
