@@ -106,7 +106,9 @@ def test_interrupted_job_of_an_earlier_format_is_replaced_without_loss(cluster, 
     expected = import_interrupted_job(cluster, version, state)
     # In the other states, the operator has already asked for a new job, which has no usable plan.
     # A job of engine format 1 is not searched for the outside write that the import is, so it is not stale.
-    has_plan = state in ("publishing", "reopening") or (state == "replaced" and version in (2, "3-released"))
+    has_plan = state in ("publishing", "reopening") or (
+        state == "replaced" and version in (2, 3, "3-released")
+    )
     cluster.recover_filesystem(*(["--restart"] if has_plan else []))
     assert describe_tree(assert_usable(cluster)) == expected
 
