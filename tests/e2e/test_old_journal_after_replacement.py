@@ -1,10 +1,8 @@
 """A replaced job has not reset the journals, so they still have the dentries that it has decided against."""
 
-import json
-
 import pytest
 
-from harness import damage
+from harness import damage, decoding
 from harness.mount import Mount
 from harness.objects import format_object_name
 from harness.process import wait_until
@@ -37,13 +35,7 @@ def publish_purged_link(start_cluster, path):
     client.sync_fs()
     client.unmount()
     wait_until(lambda: name not in cluster.list_objects(cluster.data_pool), "the file is purged")
-
-    def is_purge_recorded():
-        tool = ("cephfs-journal-tool", "--rank=cephfs:0", "--journal=purge_queue")
-        positions = json.loads(cluster.run_tool(*tool, "header", "get").stdout)
-        return positions["expire_pos"] == positions["write_pos"] > 4 << 20
-
-    wait_until(is_purge_recorded, "the purge queue's header is stored", interval=0.5)
+    wait_until(lambda: not list(decoding.read_queued_inodes(cluster, 0)), "the purge queue's item expires")
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
     damage.overwrite_object(cluster, JOURNAL_OBJECT, offset=intact_length)
