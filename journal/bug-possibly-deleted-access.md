@@ -9,6 +9,9 @@ survived. The plan linked it at the public name with mode 0644 and the new data.
 
 **Fix.** An inode that keeps a name which it has provably left loses its group and other bits. The source of its dentry changes, so snapshots that read the head's attributes are restricted too.
 
+**A mistake on the way.** The first version also restricted a file whose stored dentry at that name was a hard link to it, as after a lost reintegration. The test for absence counted only
+primary dentries, which had cost a false finding before and now cost the mode. `test_primary_dentry_in_an_unwritten_stray_directory_is_not_purged` showed it. Any stored link now counts.
+
 **Rejected.** lost+found: nearly all such files were only renamed, and their owners would not find them.
 
 **Cost.** One `chmod` for each, from the mode in the finding. A directory also stays closed in snapshots that precede its move, which a tester, a model, showed with

@@ -263,7 +263,9 @@ AbsenceProof classify_absence(const InodeEvidence& evidence, const Settings& set
   // No MDS has written these to that dirfrag, so its version does not date them.
   if (resolution.is_retained_stray() || (is_journaled && claim.source_object == evidence::kEarlierJobRank))
     return AbsenceProof::kNothing;
-  if (count_stored_links(resolution, claim, true) > 0) return AbsenceProof::kNothing;
+  // The name is not absent if it is a hard link to the same inode.
+  if (count_stored_links(resolution, claim, true) + count_stored_links(resolution, claim, false) > 0)
+    return AbsenceProof::kNothing;
   if (!resolution.summary)
     return resolution.stored_links.empty() ? AbsenceProof::kRemoval : AbsenceProof::kNothing;
   // A peer rank records a rename at the stale version of its replica.
