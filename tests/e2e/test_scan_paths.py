@@ -8,8 +8,10 @@ import shutil
 from pathlib import Path
 
 import pytest
+import rados
 
 from harness import damage, faults
+from harness.feature_workload import RADOS_NAMESPACES
 from harness.objects import format_object_name
 from harness.pgs import stop_osd
 from harness.process import run_program, wait_until
@@ -93,8 +95,34 @@ def build_damaged_tree(cluster):
     damage.delete_dirfrags(cluster, *lost_directories)
 
 
+def count_whiteouts(cluster):
+    """Counts each object 0 that librados lists and cannot stat."""
+    whiteout_count = 0
+    for pool in cluster.list_data_pools():
+        for namespace in set(RADOS_NAMESPACES):
+            for name in cluster.list_objects(pool, namespace):
+                try:
+                    cluster.open_pool(pool, namespace).stat(name)
+                except rados.ObjectNotFound:
+                    whiteout_count += name.endswith(".00000000")
+    return whiteout_count
+
+
+class PurgingScenario(QuiescentScenario):
+    """The rounds can end before any rank has purged a file. This flushes no journal after them."""
+
+    def run_rounds(self, client):
+        super().run_rounds(client)
+        # Otherwise the scan paths could find the removed snapshots in different stages of trimming.
+        self.cluster.run_monitor_command("osd set", key="nosnaptrim")
+        self.cluster.connect_rados().wait_for_latest_osdmap()
+        wait_until(lambda: count_whiteouts(self.cluster), "a file of a snapshot is purged")
+
+
 def compare_repairs(cluster, min_fraction, *arguments):
     """Repairs the checkpoint on each path. Returns the common audit log."""
+    whiteout_count = count_whiteouts(cluster)
+    assert whiteout_count > 0
     results = {}
     for scan_path in SCAN_PATHS:
         if results:
@@ -106,7 +134,7 @@ def compare_repairs(cluster, min_fraction, *arguments):
         results[scan_path] = plan.content, report
     assert results["device"] == results["osd"] == results["agent"]
     (totals, _, audit_log), report = results["agent"]
-    assert totals["object_counts"]["snapshot_whiteout"] > 0 and report["consistent"]
+    assert totals["object_counts"]["snapshot_whiteout"] == whiteout_count and report["consistent"]
     return audit_log
 
 
@@ -123,7 +151,7 @@ def test_all_paths_agree_on_the_feature_workload_under_the_runbooks_key(start_cl
     cluster = start_class_cluster(ranks=3, osds=3, cephx=True, conf=conf)
     configure_keyrings(cluster)
     create_erasure_coded_pool(cluster, "third_data")
-    scenario = QuiescentScenario(cluster, random.Random(1), ["snapshots", "layouts", "open files"], 3)
+    scenario = PurgingScenario(cluster, random.Random(1), ["snapshots", "layouts", "open files"], 3)
     scenario.run_until_crash()
     assert cluster.list_objects("third_data")
     damage.delete_journal(cluster, 1)
