@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <cinttypes>
 #include <cstdio>
 
@@ -93,6 +94,13 @@ store::HashRange decode_collection_range(PgId id, std::string_view value) {
 
 std::string encode_log_entry_key(LogVersion version) {
   return fmt::format("{:010}.{:020}", version.epoch, version.version);
+}
+
+uint64_t parse_log_entry_version(std::string_view key) {
+  uint64_t version = 0;
+  key.remove_prefix(key.find('.') + 1);
+  std::from_chars(key.begin(), key.end(), version);
+  return version;
 }
 
 PgState decode_pg_info(std::string_view info, std::string_view fast_info) {

@@ -64,6 +64,8 @@ constexpr std::string_view kMissingObjectKeyPrefix = "missing/";
 
 // The name of a PG log entry in that omap. The names sort like the versions.
 std::string encode_log_entry_key(LogVersion version);
+// Returns LogVersion::version, or 0 for another key.
+uint64_t parse_log_entry_version(std::string_view key);
 
 // Sets neither `range` nor `has_missing_objects`. `fast_info` is empty if the PG has none.
 PgState decode_pg_info(std::string_view info, std::string_view fast_info);
