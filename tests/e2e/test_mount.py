@@ -220,9 +220,6 @@ def change_varied_tree(root):
 def test_writes_are_served_by_a_stock_mds(varied_cluster, tmp_path):
     cluster = varied_cluster
     cluster.run_monitor_command("fs set", fs_name="cephfs", var="max_file_size", val=str(MAX_FILE_SIZE))
-    with cluster.mount_client() as client:
-        # In a RADOS namespace, an absent object 0 is `data-uncertain`, which fences the subtree.
-        client.write_file("/namespace/sparse", b"start", offset=0)
     stop_filesystem(cluster)
     reference = tmp_path / "reference"
     with Mount(cluster, "--read-write") as mount:

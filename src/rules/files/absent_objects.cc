@@ -18,6 +18,7 @@ constexpr uint64_t kMaxExaminedObjectCount = uint64_t{1} << 24;
 // Once a file has a finding, this many of its absent objects stand for the rest.
 constexpr uint64_t kSampledObjectCount = 4096;
 constexpr size_t kMaxListedIndexCount = 8;
+constexpr std::string_view kNamespaceHoleDetail = "; in a RADOS namespace, that may be a hole";
 
 // The absent objects that a recovery has reported. Its text is "missing" or "uncertain", then the indexes,
 // then "+" if it also covers every higher index, then "unproven" if may_be_hole.
@@ -110,6 +111,16 @@ uint64_t count_object_bytes(const cephfs::FileLayout& layout, uint64_t index, ui
 
 }  // namespace
 
+bool IncompleteFile::may_lack_first_object() const {
+  if (backtrace_object != BacktraceObject::kPresent) return true;
+  if (size == 0 || !layout.custom || layout.custom->pool_namespace.empty() ||
+      evidence::contains_index(object_indexes, 0)) {
+    return false;
+  }
+  return object_indexes.empty() || evidence::count_indexes_below(object_indexes) + 1 ==
+                                       cephfs::get_object_count(evidence::expand_layout(layout), size);
+}
+
 std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence,
                                                    const Resolution& resolution, const Settings& settings) {
   if (resolution.is_directory() || resolution.presence == Presence::kAbsent ||
@@ -132,9 +143,8 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
   for (const evidence::DataObject& object : evidence.data_objects) {
     // In a RADOS namespace, a client's check of its permissions creates an empty object 0.
     const bool counts_as_absent =
-        !was_written(object) &&
-        (can_hold_backtrace(object) ? file.has_loss_marker || !has_backtrace_object
-                                    : file.has_loss_marker && object.stat->truncate_sequence == 0);
+        !was_written(object) && (can_hold_backtrace(object) ? file.has_loss_marker || !has_backtrace_object
+                                                            : object.stat->truncate_sequence == 0);
     if (!is_in_layout(object, layout) || counts_as_absent) continue;
     for (const auto& [first, count] : evidence.list_indexes(object)) {
       if (first < object_count)
@@ -210,6 +220,11 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
   marker.is_first_object_lost =
       first == BacktraceObject::kLost ||
       (stored.is_first_object_lost && !stored.may_be_hole && marker.covers_index(0));
+  // Later recoveries have the same evidence, so this needs no marker, whose write would fence the directory.
+  if (first == BacktraceObject::kPresent && object_count == 1 && marker.covers_index(0) &&
+      !stored.covers_index(0) && !is_in_damaged_pg(0)) {
+    return FindingNote{Finding::kDataUncertain, detail.append(kNamespaceHoleDetail)};
+  }
   std::string new_marker = has_unmarked_object ? format_loss_marker(marker) : "";
   // In a RADOS namespace, the data has an object 0 of its own, which a hole does not create.
   if (marker.is_first_object_lost && layout.pool_namespace.empty())
@@ -218,7 +233,9 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
 }
 
 bool is_leading_hole(const FindingNote& note) {
-  return note.finding == Finding::kDataUncertain && note.loss_marker == format_loss_marker({.indexes = {0}});
+  return note.finding == Finding::kDataUncertain &&
+         (note.loss_marker == format_loss_marker({.indexes = {0}}) ||
+          note.detail.ends_with(kNamespaceHoleDetail));
 }
 
 std::string format_total_loss_marker(Finding finding) {
