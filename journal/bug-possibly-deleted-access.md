@@ -14,7 +14,6 @@ primary dentries, which had cost a false finding before and now cost the mode. `
 
 **Rejected.** lost+found: nearly all such files were only renamed, and their owners would not find them.
 
-**Cost.** One `chmod` for each, from the mode in the finding. A directory also stays closed in snapshots that precede its move, which a tester, a model, showed with
-`test_possibly_deleted_in_snapshot.py`. That has an expected failure: the exposure was worse, so the fix stays.
+**Cost.** One `chmod` for each, from the mode in the finding. At first, a directory also [stayed closed in earlier snapshots](bug-possibly-deleted-in-snapshot.md).
 
 **Test.** `test_possibly_deleted_access.py`.

@@ -130,6 +130,35 @@ std::optional<DentrySource> find_former_dentry(const EntryLocation& location, co
   return is_losing_primary || !placement.lost_reason ? std::optional(copy.source) : std::nullopt;
 }
 
+// A snapshot dentry at the name of `head` shows that the directory left it after that snapshot. This gives
+// those snapshots an old_inode in `source`, before the head's mode changes.
+void preserve_earlier_snapshots(const Resolution& resolution, InodeNumber parent, PutPrimary& head,
+                                cephfs::Dentry& source) {
+  evidence::SnapRange range{cephfs::kHeadSnapId, 0};
+  for (const evidence::SnapshotReference& reference : resolution.snapshots.references) {
+    if (reference.parent == parent && reference.name == head.name)
+      range = {std::min(range.first, reference.range.first), std::max(range.last, reference.range.last)};
+  }
+  evidence::repair_snapshot_fields(source.store);
+  if (!source.store.old_inodes.empty())
+    range.first = std::max(range.first, source.store.old_inodes.rbegin()->first + 1);
+  if (range.first > range.last) return;
+  separate_old_inode(range, source);
+  if (!head.snapshots) head.snapshots.emplace();
+  head.snapshots->oldest_snap_id = std::min(head.snapshots->oldest_snap_id, range.first);
+  // Each planned old_inode copies the attributes of its first snapshot.
+  std::vector<OldInodeEdit>& versions = head.snapshots->old_inodes;
+  for (const SnapId first : {range.first, range.last + 1}) {
+    for (size_t index = 0; index < versions.size(); ++index) {
+      if (versions[index].range.first == first || !versions[index].range.contains(first)) continue;
+      OldInodeEdit later = versions[index];
+      later.range.first = first;
+      versions[index].range.last = first - 1;
+      versions.insert(versions.begin() + static_cast<ptrdiff_t>(index) + 1, std::move(later));
+    }
+  }
+}
+
 }  // namespace
 
 bool exposes_inode(const Ownerships& sources, const Ownerships& targets, InodeNumber target,
@@ -224,9 +253,10 @@ void apply_restriction(const Resolution& resolution, std::span<const LinkDecisio
     return;
   }
   cephfs::Dentry dentry = read_dentry(head->source);
-  const uint32_t mode =
-      std::exchange(dentry.store.inode.mode, clear_group_and_other_bits(dentry.store.inode.mode));
-  if (mode == dentry.store.inode.mode) return;
+  const uint32_t mode = dentry.store.inode.mode;
+  if (mode == clear_group_and_other_bits(mode)) return;
+  if (resolution.is_directory()) preserve_earlier_snapshots(resolution, placement.parent, *head, dentry);
+  dentry.store.inode.mode = clear_group_and_other_bits(mode);
   head->source = {.encoded_dentry = cephfs::encode_dentry(dentry)};
   for (FindingNote& note : placement.link.findings.notes) {
     if (note.finding != decision->note.finding) continue;

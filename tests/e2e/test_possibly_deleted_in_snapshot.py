@@ -13,8 +13,7 @@ from harness.objects import read_object
 SNAPSHOT_PATH = "/site/.snap/nightly/public/study"
 
 
-@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged-tail", "control-intact-journal"])
-def test_earlier_snapshot_keeps_the_mode(start_cluster, is_damaged):
+def recover_after_move(start_cluster, is_damaged, has_later_snapshot=False):
     cluster = start_cluster(device_access=True)
     with cluster.mount_client() as client:
         client.make_directories("/site/public/study")
@@ -30,9 +29,14 @@ def test_earlier_snapshot_keeps_the_mode(start_cluster, is_damaged):
     offset = len(read_object(cluster.open_pool(cluster.metadata_pool), name))
     with cluster.mount_client() as client:
         client.rename("/site/public/study", "/site/archive/study")
+        if has_later_snapshot:
+            client.mkdir("/site/.snap/later", 0o755)
         client.chmod("/site/public/other", 0o640)
     # Trimming an earlier log segment stores the dirfrag in the same way.
     cluster.run_mds_command(0, "flush_path", path="/site/public/other")
+    if has_later_snapshot:
+        # This stores the realm of /site.
+        cluster.run_mds_command(0, "flush_path", path="/site")
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
     if is_damaged:
@@ -42,9 +46,25 @@ def test_earlier_snapshot_keeps_the_mode(start_cluster, is_damaged):
         (record["code"], record.get("path"), record.get("detail")) for record in cluster.read_audit_log()
     ]
     print(records)
+    return cluster
 
+
+@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged-tail", "control-intact-journal"])
+def test_earlier_snapshot_keeps_the_mode(start_cluster, is_damaged):
+    cluster = recover_after_move(start_cluster, is_damaged)
     with cluster.mount_client() as client:
         client.chmod("/site/public/study" if is_damaged else "/site/archive/study", 0o755)
     with cluster.mount_client() as client:
         mode = stat.S_IMODE(client.lstat(SNAPSHOT_PATH).st_mode)
     assert oct(mode) == "0o755", "the snapshot stays closed after the directory's mode is restored"
+
+
+def test_snapshot_from_after_the_move_is_restricted(start_cluster):
+    cluster = recover_after_move(start_cluster, is_damaged=True, has_later_snapshot=True)
+    with cluster.mount_client() as client:
+        paths = [SNAPSHOT_PATH, "/site/.snap/later/public/study", "/site/public/study"]
+        assert [oct(stat.S_IMODE(client.lstat(path).st_mode)) for path in paths] == [
+            "0o755",
+            "0o700",
+            "0o700",
+        ]
