@@ -73,7 +73,7 @@ makes the scan 10.8 times as long, against a target of 1.5.
 
 ## Replicas are not read
 
-Reading data PGs from replicas is the only way to move the scan off a slow host. It is not built, because I found no exact confirmation
+Reading data PGs from replicas is the only way to move the scan off a slow host. It [came later](replica-scan.md). At first it was not built, because I found no exact confirmation
 that fits into the scan:
 
 - A missing object or an undecodable backtrace is visible in the task, and could be confirmed through RADOS there.

@@ -47,8 +47,8 @@ class HostReader : public scan::DeviceReader {
 
   scan::DeviceReply read_batch(const scan::BatchRequest& request) {
     if (host_.is_dead ||
-        std::cmp_not_equal(environment_.osds.find_primary_osd(request.pool, request.range.first), osd_))
-      return {scan::DeviceFailure::kUnprovenCopy, "the OSD is not the primary"};
+        std::ranges::count(environment_.osds.find_acting_osds(request.pool, request.range.first), osd_) == 0)
+      return {scan::DeviceFailure::kUnprovenCopy, "the OSD does not serve the PG"};
     const HostSimulationParameters& parameters = environment_.parameters;
     const uint64_t items_per_object = count_items_per_object(parameters, request.pool);
     scan::Batch batch =

@@ -244,15 +244,14 @@ const Stage& DriverRun::complete_stage(StageSpec spec, const Stage* stage) {
       input.side_runs[dataset] = {broadcast->select_copy(task.preferred_host, task_range.task_index)};
     return serialize(input);
   };
-  std::vector<int32_t> task_osds;
-  if (spec.get_task_osd)
-    absl::c_transform(stage->definition.tasks, std::back_inserter(task_osds), spec.get_task_osd);
+  StageOsds osds;
+  if (spec.get_task_osd) osds = list_stage_osds(stage->definition.tasks, spec.get_task_osd, get_placement());
   execute_stage(*stage, std::move(descriptor),
                 {.get_task_parameters = get_input,
                  .preferred_worker = runs_on_coordinator ? term_.own_worker_id : 0,
                  .allows_compaction = spec.inputs.empty(),
                  .loaded_host_count = spec.loaded_host_count,
-                 .task_osds = std::move(task_osds)});
+                 .osds = std::move(osds)});
   return *stage;
 }
 

@@ -59,7 +59,7 @@ StageScheduler::StageScheduler(Runtime& runtime, WorkerTable& table, const Stage
       accept_commit_(std::move(accept_commit)),
       start_time_(runtime.get_monotonic_time()),
       thread_count_(table.count_live_threads()),
-      queue_(stage, launch_.task_osds, table.device_hosts),
+      queue_(stage, launch_.osds, table.device_hosts),
       failures_(table) {}
 
 StageScheduler::~StageScheduler() {
@@ -403,9 +403,10 @@ void StageScheduler::request_yields(size_t thread_count, const std::set<std::str
   for (const auto& [remaining_us, id] : candidates) {
     RunningAttempt& attempt = attempts_[id];
     if (load.count_free_slots(get_data_host(attempt)) == 0) continue;
-    const uint32_t task_index = attempt.ordered_task_ranges[attempt.task_range_index].task_index;
-    if (!idle_hosts.empty() && queue_.is_bound(task_index) && !idle_hosts.contains(get_data_host(attempt)))
-      continue;
+    const auto task_ranges = std::span(attempt.ordered_task_ranges).subspan(attempt.task_range_index);
+    const std::string& host = table_.workers[attempt.worker_id].info.host;
+    queue_.record_remaining_time(host, Duration(std::llround(remaining_us)), now - start_time_);
+    if (!idle_hosts.empty() && !queue_.can_move_task_ranges(task_ranges, host, idle_hosts)) continue;
     load.add_attempt(get_data_host(attempt));
     attempt.yield_request_time = now;
     table_.mark_changed(attempt.worker_id, true);

@@ -29,7 +29,7 @@ struct StageLaunch {
   bool allows_compaction = false;
   uint32_t loaded_host_count = 0;  // See StageSpec.
   bool is_urgent = false;          // It takes threads from other stages, whatever its size.
-  std::vector<int32_t> task_osds;  // By task, if the stage has StageSpec::get_task_osd.
+  StageOsds osds;
   // An attempt of an earlier coordinator is not adopted if this is true for one of its commits.
   std::function<bool(const Commit&)> has_revoked_run;
 };
@@ -51,7 +51,7 @@ class StageScheduler {
   bool is_urgent() const { return launch_.is_urgent; }
   size_t count_attempts() const { return attempts_.size(); }
   WorkerId get_preferred_worker() const { return launch_.preferred_worker; }
-  bool reads_devices() const { return !launch_.task_osds.empty(); }
+  bool reads_devices() const { return !launch_.osds.by_task.empty(); }
   bool has_queued_tasks() const { return !queue_.is_empty(); }
   // How many more threads the stage needs to run all of its remaining tasks at once.
   size_t count_waiting_tasks() const;

@@ -1,5 +1,6 @@
 #include "engine/scheduling/task_queue.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -10,6 +11,11 @@ namespace {
 
 constexpr size_t kMaxTaskRangesPerAttempt = 128;
 constexpr size_t kMaxSplitCount = 16;
+// A host is slow if, once half of the stage is complete, it needs more than both of these.
+constexpr Duration kMinSlowHostRemainingTime = std::chrono::seconds(2);
+constexpr int kSlowHostStageAgeDivisor = 2;
+// A slow host gets one task for this many of another host's.
+constexpr double kSlowHostTaskCost = 4;
 
 // Assigns task ranges to a set of threads in turn.
 struct RoundRobin {
@@ -64,18 +70,36 @@ void assign_osds_at_once(const RangesByOsd& ranges_by_osd,
 
 }  // namespace
 
-TaskQueue::TaskQueue(const Stage& stage, const std::vector<int32_t>& task_osds,
-                     const DeviceHosts& device_hosts)
-    : stage_(stage), task_osds_(task_osds), device_hosts_(device_hosts), tasks_(stage.task_count) {
+TaskQueue::TaskQueue(const Stage& stage, const StageOsds& osds, const DeviceHosts& device_hosts)
+    : stage_(stage),
+      osds_(osds),
+      device_hosts_(device_hosts),
+      copies_(stage.definition.tasks, osds, device_hosts),
+      tasks_(stage.task_count) {
   for (uint32_t index = 0; index < tasks_.size(); ++index) {
     add_task_range({index, stage.definition.tasks[index].range});
     hosts_.insert(stage.definition.tasks[index].preferred_host);
   }
 }
 
-bool TaskQueue::is_bound(uint32_t task_index) const {
-  return !task_osds_.empty() && !tasks_[task_index].has_failed &&
-         device_hosts_.contains(stage_.definition.tasks[task_index].preferred_host);
+bool TaskQueue::can_move_task_ranges(std::span<const TaskRange> task_ranges, std::string_view host,
+                                     const std::set<std::string_view>& idle_hosts) const {
+  const TaskCopies::List current_copies = list_copies(task_ranges.front().task_index);
+  if (current_copies.empty()) return true;
+  // A replica is checked as a whole before each read, so the rest of its task stays where it is.
+  const bool reads_replica =
+      host != get_preferred_host(task_ranges.front()) &&
+      absl::c_any_of(current_copies, [&](const auto& copy) { return copy.host == host; });
+  return absl::c_any_of(task_ranges.subspan(reads_replica ? 1 : 0), [&](const TaskRange& task_range) {
+    return absl::c_any_of(list_copies(task_range.task_index),
+                          [&](const auto& copy) { return idle_hosts.contains(copy.host); });
+  });
+}
+
+void TaskQueue::record_remaining_time(std::string_view host, Duration remaining_time, Duration stage_age) {
+  if (!osds_.by_task.empty() && 2 * stage_.completed_task_count >= stage_.task_count &&
+      remaining_time > std::max(kMinSlowHostRemainingTime, stage_age / kSlowHostStageAgeDivisor))
+    copies_.mark_slow(host);
 }
 
 void TaskQueue::add_task_range(const TaskRange& task_range) {
@@ -120,15 +144,16 @@ std::vector<TaskRange> TaskQueue::list_task_ranges(size_t thread_count) const {
   return task_ranges;
 }
 
-void TaskQueue::assign_host_tasks(const std::vector<uint32_t>& task_indexes,
+void TaskQueue::assign_host_tasks(const OsdsByTask& osds_by_task,
                                   std::span<std::vector<TaskRange>* const> attempts,
                                   size_t reader_count) const {
-  const size_t split_count = std::clamp<size_t>(attempts.size() / task_indexes.size(), 1, kMaxSplitCount);
+  const size_t split_count = std::clamp<size_t>(attempts.size() / osds_by_task.size(), 1, kMaxSplitCount);
   RangesByOsd ranges_by_osd;
-  for (const uint32_t index : task_indexes) {
+  for (const auto& [index, osd] : osds_by_task) {
+    const bool is_split = tasks_[index].is_splittable && osd == osds_.by_task[index].primary;
     for (const KeyRange range : tasks_[index].queued.get_ranges()) {
-      for (const KeyRange part : split_range(range, tasks_[index].is_splittable ? split_count : 1))
-        ranges_by_osd[task_osds_[index]].push_back({index, part});
+      for (const KeyRange part : split_range(range, is_split ? split_count : 1))
+        ranges_by_osd[osd].push_back({index, part});
     }
   }
   if (ranges_by_osd.size() > reader_count) {
@@ -140,17 +165,33 @@ void TaskQueue::assign_host_tasks(const std::vector<uint32_t>& task_indexes,
 
 void TaskQueue::assign_bound_tasks(const std::vector<std::string_view>& thread_hosts,
                                    std::vector<std::vector<TaskRange>>& attempts) const {
-  std::map<std::string_view, std::vector<uint32_t>> indexes_by_host;
-  for (const uint32_t index : queued_tasks_) {
-    if (is_bound(index)) indexes_by_host[stage_.definition.tasks[index].preferred_host].push_back(index);
+  struct IdleHost {
+    std::vector<std::vector<TaskRange>*> attempts;
+    OsdsByTask osds_by_task;
+  };
+  absl::flat_hash_map<std::string_view, IdleHost> hosts;
+  for (size_t index = 0; index < thread_hosts.size(); ++index)
+    hosts[thread_hosts[index]].attempts.push_back(&attempts[index]);
+  const auto compute_load = [&](const TaskCopies::Copy& copy) {
+    const IdleHost& host = hosts.at(copy.host);
+    return (copies_.is_slow(copy.host) ? kSlowHostTaskCost : 1) *
+           static_cast<double>(host.osds_by_task.size() + 1) / static_cast<double>(host.attempts.size());
+  };
+  // The tasks without a choice come first, so that the others even out the loads.
+  for (const bool has_choice : {false, true}) {
+    for (const uint32_t index : queued_tasks_) {
+      TaskCopies::List copies = list_copies(index);
+      if ((copies.size() > 1) != has_choice) continue;
+      const auto idle_end = std::remove_if(copies.begin(), copies.end(),
+                                           [&](const auto& copy) { return !hosts.contains(copy.host); });
+      const auto copy = std::ranges::min_element(copies.begin(), idle_end, {}, compute_load);
+      if (copy != idle_end) hosts[copy->host].osds_by_task[index] = copy->osd;
+    }
   }
-  std::map<std::string_view, std::vector<std::vector<TaskRange>*>> attempts_by_host;
-  for (size_t index = 0; index < thread_hosts.size(); ++index) {
-    if (indexes_by_host.contains(thread_hosts[index]))
-      attempts_by_host[thread_hosts[index]].push_back(&attempts[index]);
+  for (const auto& [name, host] : hosts) {
+    if (!host.osds_by_task.empty())
+      assign_host_tasks(host.osds_by_task, host.attempts, device_hosts_.at(std::string(name)));
   }
-  for (const auto& [host, host_attempts] : attempts_by_host)
-    assign_host_tasks(indexes_by_host[host], host_attempts, device_hosts_.at(std::string(host)));
 }
 
 std::vector<TaskRange> TaskQueue::assign_local_task_ranges(
@@ -202,7 +243,7 @@ void TaskQueue::assign_remote_task_ranges(std::span<const TaskRange> task_ranges
 std::vector<std::vector<TaskRange>> TaskQueue::distribute_task_ranges(
     const std::vector<std::string_view>& thread_hosts, HostLoad load) {
   std::vector<std::vector<TaskRange>> attempts(thread_hosts.size());
-  if (!task_osds_.empty()) assign_bound_tasks(thread_hosts, attempts);
+  if (!osds_.by_task.empty()) assign_bound_tasks(thread_hosts, attempts);
   std::vector<TaskRange> task_ranges =
       assign_local_task_ranges(thread_hosts, count_usable_threads(attempts.size(), load), attempts);
   std::vector<std::vector<TaskRange>*> empty_attempts;

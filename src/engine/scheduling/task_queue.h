@@ -5,23 +5,27 @@
 
 #include <set>
 
-#include "engine/scheduling/host_load.h"
+#include "engine/scheduling/task_copies.h"
 #include "engine/state/catalog.h"
 
 namespace nsrebuild::engine {
 
 class TaskQueue {
  public:
-  // `task_osds` is empty, or has StageSpec::get_task_osd of each task. Both arguments after `stage` must
-  // outlive the queue.
-  TaskQueue(const Stage& stage, const std::vector<int32_t>& task_osds, const DeviceHosts& device_hosts);
+  // The arguments must outlive the queue.
+  TaskQueue(const Stage& stage, const StageOsds& osds, const DeviceHosts& device_hosts);
 
   bool is_empty() const { return queued_tasks_.empty(); }
   // The number of distinct preferred hosts in the stage.
   size_t get_host_count() const { return hosts_.size(); }
   bool has_preferred_host(std::string_view host) const { return hosts_.contains(host); }
-  // Whether only threads of its preferred host get the task.
-  bool is_bound(uint32_t task_index) const;
+  // Whether only hosts that can read the task's input from their devices get it.
+  bool is_bound(uint32_t task_index) const { return !list_copies(task_index).empty(); }
+  // Whether one of `idle_hosts` could get a part of `task_ranges`, which an attempt on `host` runs in order.
+  bool can_move_task_ranges(std::span<const TaskRange> task_ranges, std::string_view host,
+                            const std::set<std::string_view>& idle_hosts) const;
+  // Takes the estimate for an attempt on `host`. A host that is far behind then shares its bound tasks.
+  void record_remaining_time(std::string_view host, Duration remaining_time, Duration stage_age);
   const RangeSet& get_queued_keys(uint32_t task_index) const { return tasks_[task_index].queued; }
   // Queues the part of `task_range` that no commit covers.
   void add_task_range(const TaskRange& task_range);
@@ -44,13 +48,18 @@ class TaskQueue {
     bool has_failed = false;
   };
 
+  using OsdsByTask = std::map<uint32_t, int32_t>;
+
+  TaskCopies::List list_copies(uint32_t task_index) const {
+    return tasks_[task_index].has_failed ? TaskCopies::List() : copies_.list_copies(task_index);
+  }
   // How many of `thread_count` idle threads the queued tasks can occupy.
   size_t count_usable_threads(size_t thread_count, const HostLoad& load) const;
   std::vector<TaskRange> list_task_ranges(size_t thread_count) const;
   void assign_bound_tasks(const std::vector<std::string_view>& thread_hosts,
                           std::vector<std::vector<TaskRange>>& attempts) const;
-  void assign_host_tasks(const std::vector<uint32_t>& task_indexes,
-                         std::span<std::vector<TaskRange>* const> attempts, size_t reader_count) const;
+  void assign_host_tasks(const OsdsByTask& osds_by_task, std::span<std::vector<TaskRange>* const> attempts,
+                         size_t reader_count) const;
   // Adds task ranges to the attempts of their preferred hosts, and returns the other task ranges.
   std::vector<TaskRange> assign_local_task_ranges(const std::vector<std::string_view>& thread_hosts,
                                                   size_t usable_thread_count,
@@ -62,8 +71,9 @@ class TaskQueue {
   }
 
   const Stage& stage_;
-  const std::vector<int32_t>& task_osds_;
+  const StageOsds& osds_;
   const DeviceHosts& device_hosts_;
+  TaskCopies copies_;
   std::vector<Task> tasks_;
   std::set<uint32_t> queued_tasks_;
   absl::flat_hash_set<std::string_view> hosts_;

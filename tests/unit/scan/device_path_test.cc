@@ -19,6 +19,7 @@ using testing::Le;
 using testing::Lt;
 
 constexpr int32_t kOsdCount = 4;
+constexpr int32_t kReplicaOsd = 9;
 constexpr uint64_t kMebibyte = 1 << 20;
 
 // Its PGs have their primaries on kOsdCount OSDs in turn.
@@ -28,7 +29,10 @@ class ProbedCluster : public lab::MemoryCluster {
 
   std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override {
     std::vector<store::PgPlacement> pgs = MemoryCluster::list_pg_placements(pool);
-    for (int32_t index = 0; index < std::ssize(pgs); ++index) pgs[index].primary_osd = index % kOsdCount;
+    for (int32_t index = 0; index < std::ssize(pgs); ++index) {
+      pgs[index].primary_osd = index % kOsdCount;
+      if (has_replicas) pgs[index].replica_osds = {kReplicaOsd};
+    }
     return pgs;
   }
 
@@ -37,6 +41,7 @@ class ProbedCluster : public lab::MemoryCluster {
     return {answers_probes ? 1 : store::PgVersionQuery::kUnknownVersion};
   }
 
+  bool has_replicas = false;
   bool answers_probes = true;
   std::atomic<int> probe_count = 0;
 };
@@ -148,6 +153,29 @@ TEST_F(DevicePathTest, ProcessWithoutAccessSendsNoProbe) {
 TEST_F(DevicePathTest, OnlyTheOsdsWithoutAccessFallBack) {
   devices_.osds = {1, 2};
   EXPECT_THAT(compare_with_agent_path(), AllOf(Gt(0.4), Lt(0.6)));
+}
+
+TEST_F(DevicePathTest, ReplicaIsReadOnlyWithoutAccessToThePrimary) {
+  cluster_.has_replicas = true;
+  devices_.osds = {0, 1, 2, 3, kReplicaOsd};
+  EXPECT_GT(compare_with_agent_path(), 0.9);
+  EXPECT_EQ(devices_.start_count, kOsdCount);
+  devices_.osds = {kReplicaOsd};
+  EXPECT_GT(compare_with_agent_path(), 0.9);
+  EXPECT_TRUE(fallback_counts_.empty());
+}
+
+TEST_F(DevicePathTest, NoBatchOfAReplicaIsUsedIfItFailsAtItsEnd) {
+  cluster_.has_replicas = true;
+  devices_.osds = {kReplicaOsd};
+  for (const auto& [failure, name] : {std::pair(DeviceFailure::kMissingObjects, "read_error"),
+                                      {DeviceFailure::kDamagedTable, "damaged_table"}}) {
+    devices_.modify_replies = [failure = failure](std::deque<DeviceReply>& replies) {
+      replies.back().failure = failure;
+    };
+    EXPECT_EQ(compare_with_agent_path(), 0);
+    EXPECT_THAT(fallback_counts_, ElementsAre(Key(name)));
+  }
 }
 
 TEST_F(DevicePathTest, CopyIsNotReadWithoutTheProbesReply) {
