@@ -53,10 +53,20 @@ bool JournalAuthority::covers_link(evidence::Claim link, LinkRecord record) {
   return false;
 }
 
+void JournalAuthority::prefetch_rows(std::span<const InodeNumber> directories) {
+  if (!directories.empty() && settings_.ranks.size() != 1) load_rows(directories);
+}
+
+void JournalAuthority::load_rows(std::span<const InodeNumber> directories) {
+  std::vector<uint64_t> keys(directories.size());
+  absl::c_transform(directories, keys.begin(), evidence::get_inode_key);
+  if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8);
+  ancestry_->load_ancestors(keys);
+}
+
 DirectoryRow JournalAuthority::read_row(InodeNumber directory) {
   if (read_row_) return read_row_(directory);
-  if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8);
-  ancestry_->load_ancestors(std::array{evidence::get_inode_key(directory)});
+  load_rows({&directory, 1});
   const DirectoryRow* row = ancestry_->find_row(directory);
   return row != nullptr ? *row : DirectoryRow{};
 }

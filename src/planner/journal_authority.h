@@ -25,6 +25,9 @@ class JournalAuthority {
   bool covers_hard_link(const rules::Resolution& resolution, const evidence::Claim& link);
   // Whether `rank` has a complete journal, and is the last authority of the name of `link`.
   bool is_complete_authority(cephfs::Rank rank, const evidence::Claim& link);
+  // Loads in one batch the rows that later calls need for links in `directories`. Not for use with
+  // `read_row`.
+  void prefetch_rows(std::span<const InodeNumber> directories);
 
  private:
   struct Boundary {
@@ -34,6 +37,7 @@ class JournalAuthority {
   };
 
   bool covers_link(evidence::Claim link, LinkRecord record);
+  void load_rows(std::span<const InodeNumber> directories);
   DirectoryRow read_row(InodeNumber directory);
   std::span<const Boundary> list_boundaries(InodeNumber directory);
 

@@ -10,23 +10,47 @@ using rules::LinkDecision;
 
 namespace {
 
-// check_candidates leaves it for check_link_count, which knows how many of the inode's names survive.
+constexpr size_t kMaxWaitingCandidateCount = 1024;
+
+// nlink has already been compared for a link that a peer has renamed.
+bool may_be_surplus_link(const rules::Candidate& candidate) {
+  return candidate.exceeds_link_count && candidate.is_journal_only && !candidate.rename_stamp &&
+         candidate.claim.source_object != evidence::kEarlierJobRank;
+}
+
+// check_waiting_candidates leaves it for check_link_count, which knows how many of the inode's names survive.
 bool is_outdated_link_mark(const LinkDecision& decision) {
   return decision.kind == LinkDecision::kNoted && decision.is_remote;
 }
 
 }  // namespace
 
+bool OutdatedCopyCheck::is_complete_journal(std::optional<cephfs::Rank> rank) const {
+  return rank && !absl::c_linear_search(emitter_.get_settings().incomplete_journal_ranks, *rank);
+}
+
 // The finding of a damaged journal covers the copies in it, unless a backtrace proves a later change.
 bool OutdatedCopyCheck::may_be_outdated(const rules::AttributeCopy& copy, const evidence::Claim& link) {
   if (!copy.journal_rank) return true;
-  if (absl::c_linear_search(emitter_.get_settings().incomplete_journal_ranks, *copy.journal_rank))
-    return copy.is_behind;
+  if (!is_complete_journal(copy.journal_rank)) return copy.is_behind;
   return !authority_.is_complete_authority(*copy.journal_rank, link);
 }
 
-void OutdatedCopyCheck::check_candidates(std::span<const rules::Candidate> candidates) {
+void OutdatedCopyCheck::add_candidates(std::span<const rules::Candidate> candidates) {
   for (const rules::Candidate& candidate : candidates) {
+    if (candidate.attribute_copy || may_be_surplus_link(candidate)) waiting_candidates_.push_back(candidate);
+  }
+  if (waiting_candidates_.size() >= kMaxWaitingCandidateCount) check_waiting_candidates();
+}
+
+void OutdatedCopyCheck::check_waiting_candidates() {
+  std::vector<InodeNumber> parents;
+  for (const rules::Candidate& candidate : waiting_candidates_) {
+    if (may_be_surplus_link(candidate) || is_complete_journal(candidate.attribute_copy->journal_rank))
+      parents.push_back(candidate.claim.parent);
+  }
+  authority_.prefetch_rows(parents);
+  for (const rules::Candidate& candidate : std::exchange(waiting_candidates_, {})) {
     const evidence::Claim& claim = candidate.claim;
     if (candidate.attribute_copy && may_be_outdated(*candidate.attribute_copy, claim)) {
       emitter_.emit_record(kLinkDecisionsDataset, candidate.inode,
@@ -34,9 +58,7 @@ void OutdatedCopyCheck::check_candidates(std::span<const rules::Candidate> candi
                                         .note = {Finding::kAttributesUncertain,
                                                  "its lost dirfrag may have had newer attributes"}});
     }
-    // nlink has already been compared for a link that a peer has renamed.
-    if (candidate.exceeds_link_count && candidate.is_journal_only && !candidate.rename_stamp &&
-        claim.source_object != evidence::kEarlierJobRank &&
+    if (may_be_surplus_link(candidate) &&
         may_be_outdated({static_cast<cephfs::Rank>(claim.source_object)}, claim)) {
       emitter_.emit_record(kLinkDecisionsDataset, candidate.inode,
                            rules::make_decision(LinkDecision::kNoted, candidate));

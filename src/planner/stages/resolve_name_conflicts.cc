@@ -1,7 +1,6 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
-#include <deque>
 
 #include "base/shortcuts.h"
 #include "engine/groups.h"
@@ -68,6 +67,7 @@ class NameConflictResolver {
     engine::for_each_key_batch(context_, {dataset_}, [&](std::span<const uint64_t> keys) {
       for (const uint64_t key : keys) collect_directory(key);
       resolve_waiting_names();
+      outdated_copies_.check_waiting_candidates();
     });
   }
 
@@ -181,7 +181,7 @@ class NameConflictResolver {
                                             });
     const auto finish_name = [&](NameState state) {
       if (!row.is_deleted && rules::is_leaf_lost(resolution, state.name))
-        outdated_copies_.check_candidates(state.conflict.candidates);
+        outdated_copies_.add_candidates(state.conflict.candidates);
       if (!row.is_deleted) shared_numbers.add_name(state.name, state.conflict, state.unconfirmed_files);
       enqueue_name(std::move(state), directory, row);
     };
@@ -219,21 +219,21 @@ class NameConflictResolver {
     state.directory_version = directory_version_;
     state.is_published = is_published_;
     rules::adopt_leaf_state(directory, leaf, state);
+    std::vector<std::string> keys;
     if (leaf != nullptr && leaf->key_count > 0 &&
         (leaf->names.may_contain(state.name) || !are_shortcuts_enabled())) {
       state.stored_leaf = leaf->frag;
-      std::vector<std::string> keys;
       if (rules::needs_stored_head(state) || absl::c_any_of(state.snapshot_dentries, [&](const auto& entry) {
             return may_be_discarded(entry.second);
           }))
         keys.push_back(cephfs::format_dentry_key(state.name));
       for (const auto& [last, dentry] : state.snapshot_dentries)
         keys.push_back(cephfs::format_dentry_key(state.name, last));
-      if (!keys.empty()) {
-        absl::c_move(keys,
-                     std::back_inserter(reads_.get_request(get_object(state.parent, leaf->frag)).omap_keys));
-      }
     }
+    // Few names of a large directory need a read, and each batch reads most of its dirfrags.
+    if (keys.empty() && !rules::needs_backtrace_ages(state.conflict)) return resolve_names({&state, 1});
+    for (std::string& key : keys)
+      reads_.get_request(get_object(state.parent, *state.stored_leaf)).omap_keys.push_back(std::move(key));
     waiting_.push_back(std::move(state));
     if (waiting_.size() == names_per_read_) resolve_waiting_names();
   }
@@ -246,8 +246,15 @@ class NameConflictResolver {
 
   void resolve_waiting_names() {
     reads_.execute(context_.get_store());
+    resolve_names(waiting_);
+    waiting_.clear();
+    reads_ = {};
+  }
+
+  // reads_ has the stored dentries that `states` need.
+  void resolve_names(std::span<NameState> states) {
     std::vector<rules::LeafConflict> conflicts;
-    for (NameState& state : waiting_) {
+    for (NameState& state : states) {
       restore_snapshot_dentries(state);
       const std::string* head =
           rules::needs_stored_head(state) ? find_stored_value(state, cephfs::kHeadSnapId) : nullptr;
@@ -255,9 +262,7 @@ class NameConflictResolver {
       conflicts.push_back({&state.conflict, state.leaf_version, state.directory_version});
     }
     mark_outdated_backtraces(conflicts, emitter_.get_settings(), context_.get_store());
-    for (NameState& state : waiting_) resolve_head(state);
-    waiting_.clear();
-    reads_ = {};
+    for (NameState& state : states) resolve_head(state);
   }
 
   // The fnode and the row may be those of the other inode, so they decide nothing.
@@ -347,7 +352,7 @@ class NameConflictResolver {
   OutdatedCopyCheck outdated_copies_{context_, emitter_};
   const size_t names_per_read_ = std::clamp<size_t>(context_.get_memory_budget() / kBytesPerWaitingName,
                                                     kMinNamesPerRead, kMaxNamesPerRead);
-  std::deque<NameState> waiting_;
+  std::vector<NameState> waiting_;
   ReadBatch reads_;
 };
 
