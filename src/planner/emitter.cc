@@ -1,6 +1,7 @@
 #include "planner/emitter.h"
 
 #include "planner/assessment.h"
+#include "planner/other_paths.h"
 #include "planner/replay_findings.h"
 #include "planner/stages.h"
 
@@ -15,6 +16,7 @@ constexpr size_t kMaxCountedDirectoryCount = 16384;
 // Returns the inode that `request` is about, or nullopt if only the directory's own task can serve it.
 std::optional<InodeNumber> find_spread_inode(const PathRequest& request, const StageParameters& parameters) {
   if (const auto* backtrace = std::get_if<BacktraceRequest>(&request)) return backtrace->inode;
+  if (const auto* other_path = std::get_if<OtherPathRequest>(&request)) return other_path->inode;
   const rules::FindingGroup& findings = std::get<AuditRequest>(request).findings;
   const bool depends_on_fragments = std::ranges::any_of(findings.notes, [&](const rules::FindingNote& note) {
     return is_replay_finding(note, findings, parameters, {.is_refragmented = true}) !=
@@ -59,8 +61,14 @@ void Emitter::emit_verified_candidate(rules::Candidate candidate) {
   emit_record(kNamesDataset, parent, rules::NameRecord{std::move(name), std::move(candidate)});
 }
 
-void Emitter::emit_linked_row(InodeNumber inode, const DirectoryRow& row) {
+void Emitter::emit_row(InodeNumber inode, const DirectoryRow& row) {
   emit_record(kDirectoryRowsDataset, inode, row);
+  if (row.revision != DirectoryRow::kResolved && parameters_.min_upper_subtree_size != 0)
+    emit_record(kRevisedRowsDataset, inode, row);
+}
+
+void Emitter::emit_linked_row(InodeNumber inode, const DirectoryRow& row) {
+  emit_row(inode, row);
   if (row.link.parent != 0) emit_record(kChildDepthsDataset, row.link.parent, row.depth);
 }
 
@@ -68,6 +76,8 @@ void Emitter::emit_findings(AuditRequest request) {
   if (request.findings.notes.empty()) return;
   const InodeNumber inode = request.findings.record.inode;
   const InodeNumber directory = cephfs::is_base_inode(inode) ? inode : request.findings.parent;
+  for (const OtherPathRequest& other_path : list_other_paths(request))
+    emit_path_request(other_path.parent, other_path);
   emit_path_request(directory, std::move(request));
 }
 

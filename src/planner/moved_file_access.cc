@@ -43,7 +43,7 @@ rules::Ownerships MovedInodeRestrictor::collect_ownerships(InodeNumber directory
 
 bool MovedInodeRestrictor::exposes_inode(bool includes_snapshots, InodeNumber source, InodeNumber target,
                                          uint32_t inode_uid, bool may_share_number) {
-  if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8);
+  if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8, RowSource::kUpperRows);
   ancestry_->load_ancestors(std::array{get_inode_key(source), get_inode_key(target)});
   return rules::exposes_inode(collect_ownerships(source, includes_snapshots),
                               collect_ownerships(target, includes_snapshots), target, inode_uid,

@@ -15,7 +15,7 @@
 
 namespace nsrebuild::planner {
 
-// The stage must have kDirectoryRowsDataset and kResolutionsDataset as side inputs.
+// The stage must have kResolutionsDataset and the datasets of RowSource::kUpperRows as side inputs.
 class MovedInodeRestrictor {
  public:
   MovedInodeRestrictor(engine::TaskContext& context, Emitter& emitter)

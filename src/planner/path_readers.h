@@ -6,13 +6,6 @@
 
 namespace nsrebuild::planner {
 
-struct EntryOwner {
-  std::optional<uint32_t> uid;                   // From the inode's attributes.
-  std::optional<evidence::Ownership> directory;  // DirectoryRow::ownership, if the entry is a directory.
-};
-
-enum class NameAge : uint8_t { kCurrent, kFormer };
-
 // rules::place_inode passes the inode's uid in AuditRecord::readers.
 EntryOwner get_entry_owner(const AuditRequest& request);
 

@@ -74,8 +74,13 @@ const Stage kResolveListedNames{
     .record_cost_us = 10};
 const Stage kResolveDeferredNames{
     "settle-deferred-names", "resolve", resolve_deferred_names, {kDeferredNamesDataset}, {}, {}, 2};
-const Stage kCutCycles{"cut-cycles", "connect", cut_cycles, {kChildDepthsDataset}, {kDirectoryRowsDataset},
-                       {},           1};
+const Stage kCutCycles{"cut-cycles",
+                       "connect",
+                       cut_cycles,
+                       {kChildDepthsDataset},
+                       {kDirectoryRowsDataset, kUpperRowsDataset, kRevisedRowsDataset},
+                       {},
+                       1};
 const Stage kListDisplacedFiles{.name = "list-displaced-files",
                                 .progress_label = "connect",
                                 .function = list_displaced_files,
@@ -90,14 +95,15 @@ const Stage kCheckPurgedFiles{.name = "check-purged-files",
                               .joined_inputs = {kResolutionsDataset, kLinkDecisionsDataset,
                                                 kDisplacedFilesDataset, scan::kExpiredPurgesDataset},
                               .record_cost_us = 50};
-const Stage kPlaceInodes{"place-inodes",
-                         "connect",
-                         place_inodes,
-                         {kResolutionsDataset, kLinkDecisionsDataset},
-                         {kDirectoryRowsDataset, rules::kErasureCodedPoolsDataset,
-                          scan::kJournalCoverageDataset, kResolutionsDataset},
-                         {kReturnedNamesDataset, kUnjournaledNamesDataset},
-                         2};
+const Stage kPlaceInodes{
+    "place-inodes",
+    "connect",
+    place_inodes,
+    {kResolutionsDataset, kLinkDecisionsDataset},
+    {kDirectoryRowsDataset, kUpperRowsDataset, kRevisedRowsDataset, rules::kErasureCodedPoolsDataset,
+     scan::kJournalCoverageDataset, kResolutionsDataset},
+    {kReturnedNamesDataset, kUnjournaledNamesDataset},
+    2};
 // The further side inputs of place_inodes if the filesystem has snapshots.
 const std::vector<std::string_view> kRealmDatasets = {kRealmRecordsDataset, kDirectorySnapshotsDataset,
                                                       kJournaledRemovalsDataset};
@@ -128,13 +134,13 @@ const Stage kTracePaths{"trace-paths",
                         "connect",
                         trace_paths,
                         {kEntryChangesDataset, kPathRequestsDataset, kSpreadRequestsDataset},
-                        {kDirectoryRowsDataset},
+                        {kDirectoryRowsDataset, kUpperRowsDataset, kRevisedRowsDataset},
                         {kResolutionsDataset, kDepartedEntriesDataset},
                         4};
 const Stage kSumStatistics{"sum-statistics",
                            "connect",
                            sum_statistics,
-                           {kTotalsDataset},
+                           {kTotalsDataset, kOtherPathsDataset},
                            {kUncertainEntriesDataset},
                            {kResolutionsDataset, kDirectoryRowsDataset},
                            3};

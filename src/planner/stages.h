@@ -38,7 +38,7 @@ void fill_lost_found(engine::TaskContext& context);
 void infer_attributes(engine::TaskContext& context);
 // By directory: computes what needs its path: statistics deltas, backtraces and audit records.
 void trace_paths(engine::TaskContext& context);
-// By directory: sums the deltas into the statistics of its inode.
+// By inode: sums the deltas into a directory's statistics, and completes the audit records with other paths.
 void sum_statistics(engine::TaskContext& context);
 // By directory: assigns the entry changes to fragments.
 void route_changes(engine::TaskContext& context);

@@ -29,6 +29,7 @@ constexpr std::string_view kScratchDatasets[] = {
     planner::kEntryChangesDataset,    planner::kPathRequestsDataset,
     planner::kTotalsDataset,          planner::kObjectEditsDataset,
     planner::kDentryBalancesDataset,  planner::kUncheckedChangesDataset,
+    planner::kOtherPathsDataset,      planner::kRevisedRowsDataset,
     check::kDentryFactsDataset,       check::kInodeFactsDataset};
 
 size_t count_primary_hosts(const std::vector<store::PgPlacement>& placements) {

@@ -136,7 +136,7 @@ bool SnapshotPlacer::may_have_lost_subvolume(const rules::Resolution& resolution
       !resolution.location || (summary->versions && summary->versions->is_global)) {
     return false;
   }
-  if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8);
+  if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8, RowSource::kUpperRows);
   InodeNumber directory = resolution.location->parent;
   ancestry_->load_ancestors(std::array{get_inode_key(directory)});
   // The rows can still form cycles.

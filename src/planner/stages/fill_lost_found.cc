@@ -137,7 +137,7 @@ class LostFoundBuilder {
       lost.row.revision = DirectoryRow::kPlaced;
       lost.row.state = DirectoryRow::kLive;
       lost.row.link = {parent.inode, name, version};
-      emitter_.emit_record(kDirectoryRowsDataset, inode, lost.row);
+      emitter_.emit_row(inode, lost.row);
     }
     lost.link.findings.record.path = parent.path + "/" + name;
     emitter_.emit_primary_link(inode, parent.inode, name, version, std::move(lost.link), lost.row.ownership);

@@ -123,7 +123,7 @@ void infer_directory(std::span<const Ancestor> chain, SubtreeReader& subtrees, E
     findings.record.likely_ownership = change.ownership;
     findings.notes.push_back({Finding::kOwnerInferred});
     row.revision = DirectoryRow::kOwnerInferred;
-    emitter.emit_record(kDirectoryRowsDataset, inode, row);
+    emitter.emit_row(inode, row);
   }
   if (findings.notes.empty()) return;
   emitter.emit_inode_change(inode, row.link.parent, std::move(change));

@@ -156,7 +156,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
     DirectoryRow row = make_directory_row(resolution);
     row.revision = DirectoryRow::kReparented;
     row.state = DirectoryRow::kLive;
-    emitter.emit_record(kDirectoryRowsDataset, resolution.inode, row);
+    emitter.emit_row(resolution.inode, row);
   }
   placer.place_inodes(inodes, restrictor);
   uint64_t file_count = 0;

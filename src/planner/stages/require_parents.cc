@@ -30,7 +30,7 @@ void require_directory(InodeNumber inode, DirectoryRow row, bool is_journal_only
 // Several tasks may reach the same directory. Later stages treat their records as one.
 void require_parents(engine::TaskContext& context) {
   Emitter emitter(context);
-  Ancestry ancestry(context, context.get_memory_budget() / 2, depends_on_descendants);
+  Ancestry ancestry(context, context.get_memory_budget() / 2, RowSource::kAllRows, depends_on_descendants);
   engine::GroupReader requirements(context, kRequiredParentsDataset);
   using Visit = std::pair<InodeNumber, bool>;
   absl::flat_hash_set<Visit> visited;

@@ -52,6 +52,12 @@ void separate_whiteouts(InodeEvidence& evidence) {
   std::erase_if(evidence.data_objects, is_whiteout);
 }
 
+// An estimate, from the dirfrags or from the inode, since either may be lost.
+int64_t count_subtree_directories(const Resolution& resolution) {
+  return std::max(rules::sum_stored_usage(resolution).directories,
+                  resolution.summary ? evidence::get_summary_usage(*resolution.summary).directories : 0);
+}
+
 // The keys, descending, of the directories that must be resolved even if no evidence names them.
 std::vector<uint64_t> list_system_directory_keys(const evidence::Settings& settings, engine::KeyRange range) {
   std::vector<uint64_t> keys = {get_inode_key(cephfs::kRootInode)};
@@ -308,8 +314,11 @@ class InodeResolver {
     if (row.is_in_tree()) {
       emitter_.emit_linked_row(resolution.inode, row);
     } else {
-      emitter_.emit_record(kDirectoryRowsDataset, resolution.inode, row);
+      emitter_.emit_row(resolution.inode, row);
     }
+    if (const int64_t min_size = emitter_.get_parameters().min_upper_subtree_size;
+        min_size != 0 && count_subtree_directories(resolution) >= min_size)
+      emitter_.emit_record(kUpperRowsDataset, resolution.inode, row);
     if (absl::c_any_of(resolution.directory.fragments, [&](const evidence::FragmentSummary& fragment) {
           return !row.accepts_entries() || row.is_deleted ||
                  rules::has_misplaced_keys(resolution.directory, fragment);

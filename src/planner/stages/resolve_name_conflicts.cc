@@ -44,10 +44,9 @@ void emit_name_decisions(const NameDecisions& decisions, Emitter& emitter) {
     if (decision.kind != LinkDecision::kEvicted && decision.kind != LinkDecision::kSuperseded) continue;
     // The cycle check must not follow the lost link. fill_lost_found revises the row again.
     if (!decision.is_remote && (!decision.dentry || decision.dentry->summary.directory)) {
-      emitter.emit_record(
-          kDirectoryRowsDataset, inode,
-          DirectoryRow{.revision = DirectoryRow::kEvicted,
-                       .is_deleted = rules::proves_deletion(decision, emitter.get_settings())});
+      emitter.emit_row(inode,
+                       DirectoryRow{.revision = DirectoryRow::kEvicted,
+                                    .is_deleted = rules::proves_deletion(decision, emitter.get_settings())});
     }
   }
 }

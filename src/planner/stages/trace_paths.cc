@@ -8,6 +8,7 @@
 #include "planner/losses.h"
 #include "planner/lost_attributes.h"
 #include "planner/missing_entry_report.h"
+#include "planner/other_paths.h"
 #include "planner/path_readers.h"
 #include "planner/replay_findings.h"
 #include "planner/stages.h"
@@ -22,43 +23,14 @@ using Chain = std::span<const Ancestor>;
 
 using evidence::Usage;
 
-// Returns the stored dentry that the inode leaves, if the plan moves it or removes a duplicate. An inode that
-// descendants' backtraces send to lost+found may never have had the name that they claim.
-// For a deleted inode that stays in a stray directory, returns its last claim outside those.
-const evidence::Claim* find_former_location(const rules::FindingGroup& findings) {
-  const bool is_lost = !findings.record.path.empty();
-  if (cephfs::is_stray_directory(findings.parent)) {
-    const auto claim = absl::c_find_if(findings.record.claims, [](const evidence::Claim& candidate) {
-      return !cephfs::is_stray_directory(candidate.parent);
-    });
-    if (claim != findings.record.claims.end()) return &*claim;
-  }
-  if (absl::c_none_of(findings.notes, [&](const rules::FindingNote& note) {
-        return is_lost ? note.finding == Finding::kDescendantOverride
-                       : note.finding == Finding::kMoved || note.finding == Finding::kDuplicatePrimary;
-      })) {
-    return nullptr;
-  }
-  const auto claim = absl::c_find_if(findings.record.claims, [&](const evidence::Claim& candidate) {
-    return candidate.source == evidence::Source::kDentry &&
-           (candidate.parent != findings.parent || candidate.name != findings.name);
-  });
-  return claim == findings.record.claims.end() ? nullptr : &*claim;
-}
+// Each batch takes a round of reads for each level of its deepest directory.
+constexpr size_t kMaxKeysPerBatch = 4096;
 
 // Whether the path of `finding` is a name that the directory had, and may no longer have.
 bool is_former_name(Finding finding) {
   return finding == Finding::kSnapshotDentryRestored || finding == Finding::kSnapshotEntryInferred ||
          finding == Finding::kLinkRemoved;
 }
-
-// Audit records that still lack their previous path or their link_paths.
-struct MovedInode {
-  evidence::Claim former_location;  // Its parent is 0 if there is none.
-  std::vector<std::pair<InodeNumber, std::string>> remote_links;
-  EntryOwner owner;
-  std::vector<rules::AuditRecord> records;
-};
 
 // The effect of a directory's entry changes.
 struct EntryTotals {
@@ -98,8 +70,7 @@ class PathTracer {
   explicit PathTracer(engine::TaskContext& context)
       : context_(context),
         emitter_(context),
-        ancestry_(context, context.get_memory_budget() / 2),
-        former_ancestry_(context, context.get_memory_budget() / 2),
+        ancestry_(context, context.get_memory_budget() / 2, RowSource::kUpperRows),
         changes_(context, kEntryChangesDataset),
         requests_(context, kPathRequestsDataset),
         spread_requests_(context, kSpreadRequestsDataset),
@@ -111,22 +82,22 @@ class PathTracer {
   }
 
   void trace_range() {
-    engine::for_each_key_batch(context_, {kEntryChangesDataset, kPathRequestsDataset, kSpreadRequestsDataset},
-                               [&](std::span<const uint64_t> keys) {
-                                 ancestry_.load_ancestors(keys);
-                                 for (const uint64_t key : keys) trace_directory(key);
-                                 serve_spread_requests(keys);
-                                 flush_moved_inodes();
-                                 losses_.flush_losses(context_);
-                                 for (const auto& [inode, delta] : std::exchange(deltas_, {})) {
-                                   emitter_.emit_record(kTotalsDataset, inode,
-                                                        TotalsRecord{SubtreeDelta{delta}});
-                                 }
-                                 for (auto& [name, project] : std::exchange(projects_, {})) {
-                                   project.name = name;
-                                   append_project_summary(project, context_);
-                                 }
-                               });
+    engine::for_each_key_batch(
+        context_, {kEntryChangesDataset, kPathRequestsDataset, kSpreadRequestsDataset},
+        [&](std::span<const uint64_t> keys) {
+          ancestry_.load_ancestors(keys);
+          for (const uint64_t key : keys) trace_directory(key);
+          serve_spread_requests(keys);
+          losses_.flush_losses(context_);
+          for (const auto& [inode, delta] : std::exchange(deltas_, {})) {
+            emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{SubtreeDelta{delta}});
+          }
+          for (auto& [name, project] : std::exchange(projects_, {})) {
+            project.name = name;
+            append_project_summary(project, context_);
+          }
+        },
+        ancestry_.limit_batch_size(kMaxKeysPerBatch));
   }
 
  private:
@@ -246,6 +217,7 @@ class PathTracer {
 
   void serve_request(AuditRequest& request, Chain chain) {
     rules::AuditRecord& record = request.findings.record;
+    IncompleteAuditRecords incomplete{list_other_paths(request)};
     const std::string path = chain.empty() ? "" : format_path(chain, request.findings.name);
     const bool is_lost = !record.path.empty();
     const std::string former_path =
@@ -255,7 +227,6 @@ class PathTracer {
     add_lost_attribute_findings(request, chain, emitter_);
     count_losses(request.findings, chain);
     const std::optional<evidence::Ownership> likely_ownership = record.likely_ownership;
-    const evidence::Claim* former_location = find_former_location(request.findings);
     const EntryOwner owner = get_entry_owner(request);
     const InodeNumber directory = chain.empty() ? 0 : chain.front().inode;
     const rules::PathReaders readers = request.findings.name.empty()
@@ -264,12 +235,6 @@ class PathTracer {
     const rules::PathReaders former_readers =
         request.findings.name.empty() ? readers
                                       : find_path_readers(ancestry_, directory, owner, NameAge::kFormer);
-    const bool is_deferred = former_location != nullptr || !request.findings.remote_links.empty();
-    if (is_deferred) {
-      pending_path_count_ += 1 + request.findings.remote_links.size();
-      moved_inodes_.push_back({former_location != nullptr ? *former_location : evidence::Claim{},
-                               std::move(request.findings.remote_links), owner});
-    }
     record.readers = {};
     const bool is_marked_as_replay = record.is_replay;
     const ParentState parent{is_refragmented_,
@@ -295,55 +260,27 @@ class PathTracer {
       const bool is_about_owner =
           note.finding == Finding::kAttributesLost || note.finding == Finding::kOwnerInferred;
       record.likely_ownership = is_about_owner ? likely_ownership : std::nullopt;
-      if (is_deferred) {
-        moved_inodes_.back().records.push_back(record);
-      } else {
+      if (incomplete.requests.empty()) {
         emitter_.emit_audit_record(record);
+      } else {
+        incomplete.records.push_back(record);
       }
       plan::ProjectSummary& summary = projects_[project];
       ++summary.finding_counts[note.finding];
       if (note.finding == Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)
         ++summary.possible_symlink_count;
     }
-    constexpr size_t kMaxPendingPathCount = 256;
-    if (pending_path_count_ >= kMaxPendingPathCount) flush_moved_inodes();
+    if (!incomplete.records.empty())
+      emitter_.emit_record(kOtherPathsDataset, record.inode, OtherPathRecord{std::move(incomplete)});
   }
 
-  void flush_moved_inodes() {
-    std::vector<uint64_t> keys;
-    keys.reserve(std::exchange(pending_path_count_, 0));
-    for (const MovedInode& moved : moved_inodes_) {
-      keys.push_back(evidence::get_inode_key(moved.former_location.parent));
-      for (const auto& [parent, name] : moved.remote_links) keys.push_back(evidence::get_inode_key(parent));
-    }
-    former_ancestry_.load_ancestors(keys);
-    for (MovedInode& moved : std::exchange(moved_inodes_, {})) {
-      const evidence::Claim& location = moved.former_location;
-      std::vector<rules::RestrictedPath> link_paths;
-      link_paths.reserve(moved.remote_links.size());
-      for (const auto& [parent, name] : moved.remote_links) {
-        link_paths.push_back({former_ancestry_.format_former_path(parent, name),
-                              find_path_readers(former_ancestry_, parent, moved.owner)});
-      }
-      for (rules::AuditRecord& record : moved.records) {
-        if (audit::get_finding_info(record.finding).severity != audit::Severity::kRepaired)
-          record.link_paths = link_paths;
-        if (location.parent != 0) {
-          record.previous_path = former_ancestry_.format_former_path(location.parent, location.name);
-          record.previous_readers =
-              find_path_readers(former_ancestry_, location.parent, moved.owner, NameAge::kFormer);
-        }
-        emitter_.emit_audit_record(record);
-      }
-    }
+  void serve_request(const OtherPathRequest& request, Chain) {
+    trace_other_path(request, ancestry_, emitter_);
   }
 
   engine::TaskContext& context_;
   Emitter emitter_;
   Ancestry ancestry_;
-  Ancestry former_ancestry_;  // Loading rows invalidates the chains of an Ancestry.
-  std::vector<MovedInode> moved_inodes_;
-  size_t pending_path_count_ = 0;  // Of moved_inodes_.
   bool is_root_inaccessible_ = false;
   bool is_refragmented_ = false;  // Of the directory whose requests are served.
   LossCounter losses_;

@@ -19,7 +19,7 @@ class ClaimVerifier {
   explicit ClaimVerifier(engine::TaskContext& context)
       : context_(context),
         emitter_(context),
-        ancestry_(context, context.get_memory_budget() / 2,
+        ancestry_(context, context.get_memory_budget() / 2, RowSource::kAllRows,
                   [](const DirectoryRow& row) { return row.layout.pool < 0 && !row.has_lost_attributes; }),
         candidates_(context, kUnverifiedClaimsDataset),
         resolutions_(context, kResolutionsDataset),
@@ -91,7 +91,7 @@ class ClaimVerifier {
       decision.reason = Finding::kBacktraceUntrusted;
       emitter_.emit_record(kLinkDecisionsDataset, candidate.inode, decision);
       // The cycle check must not follow the lost link.
-      emitter_.emit_record(kDirectoryRowsDataset, candidate.inode, DirectoryRow{DirectoryRow::kEvicted});
+      emitter_.emit_row(candidate.inode, DirectoryRow{DirectoryRow::kEvicted});
     }
   }
 
