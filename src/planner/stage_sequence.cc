@@ -1,8 +1,10 @@
 #include "planner/stage_sequence.h"
 
+#include "engine/job.h"
+
 namespace nsrebuild::planner {
 
-engine::StageResult StageSequence::run_stage(const Stage& stage, const plan::PrimaryHosts& hosts) {
+engine::StageSpec StageSequence::make_spec(const Stage& stage) const {
   engine::StageSpec spec{
       .name = std::string(stage.name),
       .function = std::string(stage.name),
@@ -14,14 +16,38 @@ engine::StageResult StageSequence::run_stage(const Stage& stage, const plan::Pri
       .record_cost_us = stage.record_cost_us,
       .has_bulk_input = stage.has_bulk_input};
   if (stage.inputs.empty()) spec.tasks.push_back({.description = spec.name});
-  if (!hosts.is_empty())
-    plan::HostOrder(hosts).assign_tasks(runner_, get_record_count(stage.inputs.front()), spec);
-  engine::StageResult result = runner_.run_stage(spec);
+  return spec;
+}
+
+void StageSequence::add_result(const engine::StageResult& result) {
   for (const auto& [name, count] : result.counters) totals_.counters[name] += count;
   for (const auto& [name, count] : result.record_counts) totals_.record_counts[name] += count;
   for (const auto& [name, value] : result.maxima)
     totals_.maxima[name] = std::max(totals_.maxima[name], value);
+}
+
+engine::StageResult StageSequence::run_stage(const Stage& stage, const plan::PrimaryHosts& hosts) {
+  engine::StageSpec spec = make_spec(stage);
+  if (!hosts.is_empty())
+    plan::HostOrder(hosts).assign_tasks(runner_, get_record_count(stage.inputs.front()), spec);
+  engine::StageResult result = runner_.run_stage(spec);
+  add_result(result);
   return result;
+}
+
+void StageSequence::run_stage_during(const Stage& stage, const std::function<void()>& body) {
+  engine::StageResult result;
+  const auto branch = runner_.start_branch(
+      [&result, spec = make_spec(stage)](engine::Coordinator& runner) { result = runner.run_stage(spec); });
+  body();
+  branch->join();
+  add_result(result);
+}
+
+void StageSequence::merge_inputs(const Stage& stage) {
+  engine::StageSpec spec = make_spec(stage);
+  spec.side_inputs.clear();
+  runner_.merge_inputs(spec);
 }
 
 void StageSequence::run_stage_if_needed(const Stage& stage) {

@@ -27,6 +27,10 @@ class StageSequence {
   engine::StageResult run_stage(const Stage& stage, const plan::PrimaryHosts& hosts = {});
   // Runs `stage` only if the earlier stages have written records to its first input.
   void run_stage_if_needed(const Stage& stage);
+  // Runs `stage` in a branch while `body` runs. Neither sees the other's datasets.
+  void run_stage_during(const Stage& stage, const std::function<void()>& body);
+  // Merges what the inputs of `stage` have so far.
+  void merge_inputs(const Stage& stage);
 
   const engine::StageResult& get_totals() const { return totals_; }
   uint64_t get_counter(std::string_view name) const { return get_count(totals_.counters, name); }
@@ -36,6 +40,9 @@ class StageSequence {
   std::map<Finding, uint64_t> count_findings() const;
 
  private:
+  engine::StageSpec make_spec(const Stage& stage) const;
+  void add_result(const engine::StageResult& result);
+
   engine::StageRunner& runner_;
   const StageParameters& parameters_;
   engine::StageResult totals_;

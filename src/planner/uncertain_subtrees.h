@@ -7,8 +7,8 @@
 
 namespace nsrebuild::planner {
 
-// Returns a kSubtreeUncertain for the root of each, and completes the start_seconds of `journals`. cut_cycles
-// must have run.
+// Returns a kSubtreeUncertain for the root of each, and completes the start_seconds of `journals`. The
+// directory rows must be those that fill_lost_found reads.
 std::vector<rules::FindingGroup> list_uncertain_subtrees(engine::Coordinator& runner,
                                                          std::vector<plan::DamagedJournal>& journals,
                                                          const evidence::Settings& settings);
