@@ -6,8 +6,9 @@
 namespace nsrebuild::engine {
 namespace {
 
-// The coordinator holds the dataset, and sends it once per row.
-constexpr uint64_t kMaxBroadcastBytes = 16 << 20;
+// The coordinator holds the dataset, and sends it once per row. With one core and 8 rows, that takes about
+// 0.2 s for each MiB.
+constexpr uint64_t kMaxBroadcastBytes = 4 << 20;
 constexpr uint64_t kMaxWriteBatchBytes = 16 << 20;
 
 }  // namespace
