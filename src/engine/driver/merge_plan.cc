@@ -209,6 +209,11 @@ std::vector<const Stage*> select_merged_sources(const MergeRequest& request,
       !does_merge_save_time(request, measure_fan_in(list_source_runs(request.dataset, selected)), capacity)) {
     return {};
   }
+  // A second merge has few groups, and so few tasks: much data would take them longer than the saved reads.
+  if (absl::c_all_of(selected, std::mem_fn(&Stage::is_merge)) &&
+      !is_early_merge_cheap(request.dataset, selected, capacity)) {
+    return {};
+  }
   return selected;
 }
 
