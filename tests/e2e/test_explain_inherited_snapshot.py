@@ -1,5 +1,7 @@
 """`explain` names an incomplete snapshot for each path by which a client can enter it."""
 
+import os
+
 import pytest
 
 from harness import damage
@@ -19,7 +21,12 @@ def test_explain_does_not_call_a_lost_file_of_a_snapshot_intact(cluster, path_fo
     cluster.flush_journals()
     with cluster.mount_client() as client:
         client.mkdir("/project/.snap/daily", 0o755)
+        # The descriptor delays the purge, so that the clone gets a backtrace in a stray directory.
+        descriptor = client.open("/project/run/result", os.O_RDONLY)
         client.unlink("/project/run/result")
+        client.sync_fs()
+        cluster.flush_journals()
+        client.close(descriptor)
         client.write_file("/project/run/result", b"new")
         path = path_format.format(inode=client.get_inode("/project"))
         assert client.read_file(path) == b"old"
