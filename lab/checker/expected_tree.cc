@@ -150,7 +150,19 @@ bool ExpectedTree::has_vacated_name(const Node& node, const Location& location) 
   if (!rename) return false;
   if (location.parent != rename->destination || location.name != rename->name)
     return rename->is_source_flushed;
-  return !rename->is_destination_flushed && rename->version <= kFnodeVersion;
+  return location.source == EvidenceSource::kOwnBacktrace && !rename->is_destination_flushed &&
+         rename->version <= kFnodeVersion;
+}
+
+bool ExpectedTree::requires_restriction(const Node& node, const Location& location) const {
+  if (!node.file || !has_vacated_name(node, location) || loses_name(node, find_location(node).value()))
+    return false;
+  const Node parent_node = get_tree().locate_node(location.parent);
+  const Directory& parent = parent_node.get_directory();
+  // A journaled update that the dirfrag lacks shows that its fnode version is too high.
+  if (parent_node.is_root() || history_.is_in_surviving_context(parent)) return false;
+  const uint32_t leaf_ordinal = find_leaf_ordinal(get_split_bits(get_tree(), parent), location.name);
+  return history_.get_dirfrag_damage(parent, leaf_ordinal) == DirfragDamage::kNone;
 }
 
 std::optional<std::string> ExpectedTree::find_surviving_link(const Node& node) const {

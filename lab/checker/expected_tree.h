@@ -41,6 +41,8 @@ class ExpectedTree {
   std::optional<Placement> get_placement(const Node& node) const;
   // Whether the dirfrag of `location` is later than the claim of the renamed `node`, and lacks its dentry.
   bool has_vacated_name(const Node& node, const Location& location) const;
+  // Whether the file `node` is linked at a vacated name of an intact dirfrag, and so must be private.
+  bool requires_restriction(const Node& node, const Location& location) const;
   // Returns the name of the second link of `node`, unless it has none or the damage has destroyed it.
   std::optional<std::string> find_surviving_link(const Node& node) const;
 

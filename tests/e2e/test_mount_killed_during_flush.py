@@ -36,6 +36,7 @@ def interrupt_flush(cluster, inode, extents, is_killed):
     with concurrent.futures.ThreadPoolExecutor() as executor, mount:
         writer = executor.submit(write_extents, mount / PATH, extents)
         wait_until(lambda: writer.done() or faults.is_stopped(mount.process), "the flush stops or ends")
+        assert not writer.done(), f"the mount has not logged {log_line!r}"
         if is_killed:
             mount.kill_process()
             with contextlib.suppress(OSError):

@@ -4,6 +4,7 @@ import pytest
 
 from harness.process import wait_until
 from test_unfound_beyond_health_detail import create_unfound_objects
+from test_unsafe_pools import has_health_check
 
 
 @pytest.mark.parametrize("is_manager_killed", [True, False], ids=["killed", "control"])
@@ -23,3 +24,4 @@ def test_plan_waits_for_unfound_objects(start_cluster, is_manager_killed):
         timeout=240,
     )
     assert command.poll() is None, command.log_path.read_text()
+    assert not has_health_check(cluster, "MGR_DOWN"), "mon_mgr_beacon_grace has expired during the test"

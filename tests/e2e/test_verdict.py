@@ -97,6 +97,7 @@ def test_duplicate_primary_dentry_needs_a_journaled_removal(cluster, is_rename_j
     journal_later_updates(cluster, lambda client: client.chmod("/b/file", 0o640))
 
     assert get_verdict(cluster) == ("no-damage" if is_rename_journaled else "repairable")
+    assert ("duplicate-primary" in list_damage_codes(cluster)) != is_rename_journaled
 
 
 @pytest.mark.parametrize(

@@ -400,7 +400,7 @@ def apply_refused_write(record):
 
 
 def change_access(record, label, predicate, uid=None, cleared_bits=0):
-    """Changes the first file of the snapshot with `label` that matches `predicate`."""
+    """Changes the first file of the snapshot with `label` that matches `predicate`, and returns it."""
     snapshot = record.get_snapshot(label)
     dentry = next(dentry for dentry in snapshot.dentries if is_file(dentry) and predicate(dentry))
     key = f"{dentry.location[1]}_head"
@@ -408,6 +408,7 @@ def change_access(record, label, predicate, uid=None, cleared_bits=0):
     fields = [struct.pack("<3I", *values, dentry.gid) for values in ((dentry.mode, dentry.uid), changed)]
     value = snapshot.objects[dentry.object_key].omap[key].replace(*fields)
     change_snapshot(record, label, edit_omap(snapshot, dentry.object_key, {key: value}))
+    return dentry
 
 
 @detected_by(loss_checks.check_surviving_attributes, round_kind="replacement")
@@ -423,12 +424,20 @@ def lose_owner_without_finding(record):
 
 @detected_by(loss_checks.check_losses_reported, loss_checks.check_surviving_attributes)
 def restrict_mode_without_finding(record):
-    stored_inodes = record.get_snapshot("damaged").dentries_by_inode
+    damaged = record.get_snapshot("damaged")
 
     def is_public_and_stored(dentry):
-        return dentry.inode in stored_inodes and dentry.mode & 0o077
+        return dentry.location in damaged.get_locations(dentry.inode) and dentry.mode & 0o077
 
-    change_access(record, "repaired", is_public_and_stored, cleared_bits=0o077)
+    return change_access(record, "repaired", is_public_and_stored, cleared_bits=0o077)
+
+
+@detected_by(loss_checks.check_losses_reported, loss_checks.check_surviving_attributes)
+def restrict_stored_name_as_possibly_deleted(record):
+    dentry = restrict_mode_without_finding(record)
+    detail = f"mode {stat.S_IMODE(dentry.mode):04o} becomes {dentry.mode & 0o700:04o}"
+    finding = {"code": "possibly-deleted", "severity": "review", "inode": hex(dentry.inode), "detail": detail}
+    set_fields(record, "findings", {}, blob=store_blob(record, [*loss_checks.read_findings(record), finding]))
 
 
 @detected_by(loss_checks.check_inferred_owners)

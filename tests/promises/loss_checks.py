@@ -21,7 +21,12 @@ def get_attributes(dentry):
 
 def has_reported_restriction(record, actual, expected):
     """Returns whether an uncertain name has cleared exactly the group and other bits, with a finding."""
-    codes = {"possibly-deleted"}
+    damaged, codes = record.get_snapshot("damaged"), set()
+    # Only a surviving dirfrag that lacks the dentry shows that the inode has left this name.
+    if actual.location[0] in damaged.directories and actual.location not in damaged.get_locations(
+        actual.inode
+    ):
+        codes.add("possibly-deleted")
     if actual.location[0] != expected.location[0]:
         codes.add("descendant-override" if stat.S_ISDIR(actual.mode) else "inode-reused")
     return get_attributes(actual) == {

@@ -39,17 +39,23 @@ class FalseDoubtChecker:
     def has_cause(self, finding):
         code, inode = finding["code"], int(finding["inode"], 16)
         if code == "entries-uncertain":
-            may_lack_dentries = self.checker.has_lost_fnode(inode) or not self.evidence.dirfrags[inode]
-            return (self.is_journal_damaged and may_lack_dentries) or self.has_missing_name(inode)
+            return (self.is_journal_damaged and self.may_lack_dentries(inode)) or self.has_missing_name(inode)
         if code == "journal-torn":
             return int(re.match(r"rank (\d+):", finding["detail"])[1]) in self.evidence.torn_journal_ranks
         if code == "subtree-uncertain":
             return self.is_subtree_uncertain(inode, finding["path"], set(finding["lost_changes"]["ranks"]))
-        if code == "attributes-uncertain" and "lost dirfrag" not in finding["detail"]:
+        if code == "attributes-uncertain" and "lost dirfrag" in finding["detail"]:
+            parents = self.checker.original.list_parents(inode)
+            return bool(self.evidence.copies[inode]) and any(map(self.may_lack_dentries, parents))
+        if code == "attributes-uncertain":
             return self.is_journal_damaged and len(self.evidence.copies[inode]) > 1
         if code == "owner-inferred":
             return self.checker.infers_owners
         return self.is_journal_damaged or self.is_near_damage(inode) or self.is_ambiguous(code, inode)
+
+    def may_lack_dentries(self, directory):
+        is_unstored = self.is_journal_damaged and not self.evidence.dirfrags[directory]
+        return is_unstored or self.checker.has_lost_fnode(directory)
 
     def is_subtree_uncertain(self, directory, path, ranks):
         """The journal of each of `ranks` is damaged, and no intact journal has `directory` in a subtree."""
