@@ -131,6 +131,7 @@ A copy that the scan has read and that is replaced before the comparison, as by 
 
 ## What is compared
 
+All copies of the metadata pool are now [digested](replica-digests.md), which replaces the digests above, and leaves the following to the PGs without equal devices.
 The scan reads only the primary OSD's copy of each object. Before a plan is sealed, the workers read these objects from every OSD of their PGs:
 
 - each dirfrag and base inode that the plan changes, and each first object of a file that it creates in a replicated pool;

@@ -30,4 +30,4 @@ that lacks an OSD since before the job, a filesystem without replicas, a key wit
 
 **Tests.** `test_damaged_tables.py`, and `test_random_bit_flips.py`, which flips a bit of a random backtrace, dentry or base inode on one OSD. With `--bit-flip-seeds 0:100` on Ceph 16,
 half on each scan path, all 100 gave the fault-free tree: 67 at once, and 33 after a refusal and its step. In 11 the damaged primary aborted, all through librados, whose reads are a stock client's.
-No replica aborted, but one does if the comparison reads an onode from its damaged block, which is open (`test_damaged_replica_table.py`).
+No replica aborted, but one does if the comparison reads an onode from its damaged block, which [device access now prevents](bug-damaged-replica-table.md).

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include "admin/pool_conditions.h"
+#include "engine/groups.h"
 #include "recovery/replica_counts.h"
-#include "recovery/replica_digests.h"
 #include "recovery/replica_selection.h"
+#include "scan/manifest.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -13,14 +14,16 @@ namespace {
 constexpr char kCompareFunction[] = "compare_replicas";
 constexpr char kReportFunction[] = "report_replicas";
 constexpr char kComparedObjectsCounter[] = "compared_objects";
+constexpr char kComparedDigestedCounter[] = "compared_digested_objects";
 constexpr char kCopyReadsCounter[] = "copy_reads";
+// Descriptions of the digests that differ where a copy is now unavailable. A successor may scan another copy.
+constexpr Dataset<std::string> kUnconfirmedDifferencesDataset{"unconfirmed_differences"};
 constexpr char kUnreadPgsValue[] = "unread_replica_pgs";
 constexpr char kReplicatedPoolsValue[] = "replicated_pools";
 // An OSD map epoch in which every OSD that is up has returned its copies.
 constexpr char kSettledEpochValue[] = "compared_replicas_epoch";
 constexpr char kUndersizedStartValue[] = "had_undersized_pg";
 constexpr size_t kMaxUnreadPgCount = 10'000;
-constexpr size_t kBatchSize = 1024;
 constexpr size_t kMaxDescribedPgCount = 10;
 // A refusal stores this many objects. The PG of a further one needs a deep scrub.
 constexpr size_t kMaxStoredObjectCount = 1024;
@@ -39,67 +42,153 @@ struct ComparisonParameters {
   std::string input_dataset;
   std::string unread_dataset;
   std::string difference_dataset;
-  std::map<store::PoolId, uint32_t>
-      copy_counts;  // Of the pools whose objects may be in kReplicaDigestsDataset.
-  NSREBUILD_FIELDS(input_dataset, unread_dataset, difference_dataset, copy_counts)
+  uint32_t digested_pool_size = 0;  // 0 if the stage does not read kObjectDigestsDataset.
+  std::vector<DamagedCopy> damaged_copies;
+  NSREBUILD_FIELDS(input_dataset, unread_dataset, difference_dataset, digested_pool_size, damaged_copies)
 };
 
 store::PoolId get_key_pool(uint64_t key) { return static_cast<store::PoolId>(key >> 32); }
 
-void compare_objects(engine::TaskContext& context, store::ReplicaComparator& comparator) {
-  const auto parameters = deserialize<ComparisonParameters>(context.get_stage_parameters());
-  bool waits_for_recovery = true;
-  const auto cursor = context.open_cursor(parameters.input_dataset, context.get_range());
-  std::optional<engine::GroupReader<NamedDigest>> digest_reader;
-  if (!parameters.copy_counts.empty()) digest_reader.emplace(context, kReplicaDigestsDataset);
-  while (cursor->is_valid()) {
-    std::vector<uint64_t> keys;
-    std::vector<store::ReplicaRequest> requests;
-    const store::PoolId pool = get_key_pool(cursor->get_key());
-    const auto copy_count = parameters.copy_counts.find(pool);
-    for (size_t key_count = 0;
-         cursor->is_valid() && get_key_pool(cursor->get_key()) == pool && key_count < kBatchSize;
-         ++key_count) {
-      const uint64_t key = cursor->get_key();
-      std::vector<NamedDigest> digests;
-      if (digest_reader)
-        digest_reader->read_group(key, [&](NamedDigest&& digest) { digests.push_back(std::move(digest)); });
-      for (; cursor->is_valid() && cursor->get_key() == key; cursor->advance()) {
-        std::string_view payload = cursor->get_payload();
-        store::ReplicaRequest request;
-        consume_serialized(payload, request);
-        if (copy_count != parameters.copy_counts.end() &&
-            has_equal_copies(digests, request.name, copy_count->second))
-          continue;
-        keys.push_back(key);
-        requests.push_back(std::move(request));
+// An object of a comparison's input, or one with digests, or both.
+struct Candidate {
+  bool is_requested = false;
+  bool has_unread_copy = false;
+  uint32_t acting_count = 0;
+  std::map<int32_t, uint64_t> digests;  // By OSD.
+
+  void add_digest(const NamedDigest& digest) {
+    acting_count = digest.copy_count;
+    has_unread_copy |= digest.copy.osd < 0;
+    if (digest.copy.osd >= 0) digests[digest.copy.osd] = digest.copy.digest;
+  }
+
+  // Returns the empty string if the digests are equal.
+  std::string describe_difference() const {
+    const auto is_equal = [&](const auto& entry) { return entry.second == digests.begin()->second; };
+    if (std::ranges::all_of(digests, is_equal)) return "";
+    std::vector<std::string> copies;
+    copies.reserve(digests.size());
+    for (const auto& [osd, digest] : digests)
+      copies.push_back(fmt::format("osd.{} has digest {:08x}", osd, digest >> 32));
+    return fmt::to_string(fmt::join(copies, ", "));
+  }
+
+  // The missing copies of a requested object are recorded, so that they are compared before it is written.
+  bool is_proven_equal(uint32_t pool_size) const {
+    return !digests.empty() && !has_unread_copy &&
+           digests.size() >= (is_requested ? pool_size : acting_count) && describe_difference().empty();
+  }
+};
+
+class ComparisonTask {
+ public:
+  ComparisonTask(engine::TaskContext& context, store::ReplicaComparator& comparator)
+      : context_(context),
+        comparator_(comparator),
+        parameters_(deserialize<ComparisonParameters>(context.get_stage_parameters())),
+        requests_(context.open_cursor(parameters_.input_dataset, context.get_range())) {
+    if (parameters_.digested_pool_size > 0) digests_.emplace(context, kObjectDigestsDataset);
+  }
+
+  void compare_objects() {
+    const auto compare_keys = [&](std::span<const uint64_t> keys) {
+      for (const uint64_t key : keys) add_candidates(key);
+      compare_pending_objects();
+    };
+    if (!digests_) return engine::for_each_key_batch(context_, {parameters_.input_dataset}, compare_keys);
+    engine::for_each_key_batch(context_, {parameters_.input_dataset, kObjectDigestsDataset}, compare_keys);
+  }
+
+ private:
+  void add_candidates(uint64_t key) {
+    if (!pending_keys_.empty() && get_key_pool(key) != get_key_pool(pending_keys_.back().first))
+      compare_pending_objects();
+    std::map<std::string, Candidate> candidates;
+    for (; requests_->is_valid() && requests_->get_key() == key; requests_->advance()) {
+      std::string_view payload = requests_->get_payload();
+      store::ReplicaRequest request;
+      consume_serialized(payload, request);
+      candidates[request.name].is_requested = true;
+    }
+    if (digests_)
+      digests_->read_group(key, [&](NamedDigest&& digest) { candidates[digest.name].add_digest(digest); });
+    const auto damaged_copy = std::ranges::find_if(parameters_.damaged_copies, [&](const DamagedCopy& copy) {
+      return engine::do_ranges_overlap(copy.keys, {key, key});
+    });
+    for (auto& [name, candidate] : candidates) {
+      if (damaged_copy != parameters_.damaged_copies.end()) {
+        write_unconfirmed_difference(key, name, damaged_copy->pg_id, candidate);
+      } else if (!candidate.is_proven_equal(parameters_.digested_pool_size)) {
+        pending_requests_.push_back({name});
+        pending_keys_.emplace_back(key, std::move(candidate));
       }
     }
-    const std::vector<store::ReplicaResult> results =
-        requests.empty() ? std::vector<store::ReplicaResult>()
-                         : comparator.compare_copies(pool, requests, waits_for_recovery);
+  }
+
+  // It confirms a difference of digests, which a write between them also causes.
+  void compare_pending_objects() {
+    if (pending_requests_.empty()) return;
+    const std::vector<store::ReplicaResult> results = comparator_.compare_copies(
+        get_key_pool(pending_keys_.front().first), pending_requests_, waits_for_recovery_);
     // The engine does not see the operations of the comparator's client.
-    context.add_counter(kComparedObjectsCounter, results.size());
+    context_.add_counter(kComparedObjectsCounter, results.size());
     for (size_t index = 0; index < results.size(); ++index) {
       const store::ReplicaResult& result = results[index];
-      context.add_counter(kCopyReadsCounter, result.read_count);
-      const ComparedObject object{requests[index], result};
+      const auto& [key, candidate] = pending_keys_[index];
+      context_.add_counter(kCopyReadsCounter, result.read_count);
+      if (candidate.acting_count > 0) context_.add_counter(kComparedDigestedCounter, 1);
+      waits_for_recovery_ &= result.unread_osds.empty();
+      const ComparedObject object{pending_requests_[index], result};
       if (!result.difference.empty()) {
-        context.get_output(parameters.difference_dataset).append_record(keys[index], object);
+        context_.get_output(parameters_.difference_dataset).append_record(key, object);
       } else if (result.is_undersized || !result.unread_osds.empty()) {
-        context.get_output(parameters.unread_dataset).append_record(keys[index], object);
+        write_unconfirmed_difference(key, object.request.name, result.pg_id, candidate);
+        if (candidate.is_requested)
+          context_.get_output(parameters_.unread_dataset).append_record(key, object);
       }
-      waits_for_recovery &= result.unread_osds.empty();
     }
-    if (cursor->is_valid() && !context.checkpoint(cursor->get_key())) return;
+    pending_requests_.clear();
+    pending_keys_.clear();
   }
-}
+
+  void write_unconfirmed_difference(uint64_t key, std::string_view name, std::string_view pg_id,
+                                    const Candidate& candidate) {
+    if (const std::string difference = candidate.describe_difference(); !difference.empty()) {
+      context_.get_output(kUnconfirmedDifferencesDataset)
+          .append_record(key, fmt::format("of {} in PG {}, {}", name, pg_id, difference));
+    }
+  }
+
+  engine::TaskContext& context_;
+  store::ReplicaComparator& comparator_;
+  const ComparisonParameters parameters_;
+  const std::unique_ptr<engine::Cursor> requests_;
+  std::optional<engine::GroupReader<NamedDigest>> digests_;
+  bool waits_for_recovery_ = true;
+  std::vector<store::ReplicaRequest> pending_requests_;       // Of one pool.
+  std::vector<std::pair<uint64_t, Candidate>> pending_keys_;  // By index of pending_requests_.
+};
+
+struct ReportParameters {
+  bool has_earlier_failure = false;
+  bool had_undersized_pg = false;
+  std::vector<DamagedCopy> damaged_copies;
+  NSREBUILD_FIELDS(has_earlier_failure, had_undersized_pg, damaged_copies)
+};
 
 // Writes one finding for each PG. An OSD that has failed during the job leaves none, because the audit log
 // must not depend on faults; read_unread_replica_pgs names its PGs.
 void report_unread_copies(engine::TaskContext& context) {
-  const auto [has_earlier_failure, had_undersized_pg] =
-      deserialize<std::pair<bool, bool>>(context.get_stage_parameters());
+  const auto [has_earlier_failure, had_undersized_pg, damaged_copies] =
+      deserialize<ReportParameters>(context.get_stage_parameters());
+  const auto write_finding = [&](std::string detail) {
+    context.get_output(rules::kAuditDataset)
+        .append_record(0, rules::AuditRecord{.finding = audit::Finding::kReplicaUnreadable,
+                                             .detail = std::move(detail)});
+  };
+  for (const DamagedCopy& copy : damaged_copies)
+    write_finding(
+        fmt::format("PG {}: the database of osd.{} is damaged; stop that OSD", copy.pg_id, copy.osd));
   for (auto cursor = context.open_cursor(kUnreadReplicasDataset, {}); cursor->is_valid();) {
     const auto first = deserialize<ComparedObject>(cursor->get_payload());
     uint64_t object_count = 0;
@@ -115,11 +204,8 @@ void report_unread_copies(engine::TaskContext& context) {
     const std::string cause = osds.empty()
                                   ? "an OSD is down"
                                   : fmt::format("osd.{} returned no copy", fmt::join(osds, " and osd."));
-    context.get_output(rules::kAuditDataset)
-        .append_record(0, rules::AuditRecord{
-                              .finding = audit::Finding::kReplicaUnreadable,
-                              .detail = fmt::format("PG {}: {}; {} objects, such as {}", first.result.pg_id,
-                                                    cause, object_count, first.request.name)});
+    write_finding(fmt::format("PG {}: {}; {} objects, such as {}", first.result.pg_id, cause, object_count,
+                              first.request.name));
   }
 }
 
@@ -158,6 +244,11 @@ std::set<std::string> list_undersized_pgs(store::Cluster& cluster, store::PoolId
   return pg_ids;
 }
 
+bool has_keys_of_pool(const engine::RangeSet& keys, store::PoolId pool) {
+  return std::ranges::any_of(keys.get_ranges(),
+                             std::bind_front(engine::do_ranges_overlap, scan::get_manifest_keys(pool)));
+}
+
 // The pools with replicas, and the OSDs that were down when the job began.
 using ReplicatedPools = std::pair<std::set<store::PoolId>, std::map<int32_t, uint32_t>>;
 
@@ -169,17 +260,17 @@ std::set<store::PoolId> read_replicated_pools(engine::Coordinator& coordinator) 
 bool run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                     const std::string& stage_name, const std::string& progress_label,
                     const std::string& input_dataset, const std::string& unread_dataset,
-                    const std::map<store::PoolId, uint32_t>& copy_counts = {}) {
+                    uint32_t digested_pool_size = 0, const std::vector<DamagedCopy>& damaged_copies = {}) {
   const ComparisonParameters parameters{input_dataset, unread_dataset, stage_name + ".differences",
-                                        copy_counts};
-  coordinator.run_stage({.name = stage_name,
-                         .function = kCompareFunction,
-                         .progress_label = progress_label,
-                         .parameters = serialize(parameters),
-                         .inputs = {input_dataset},
-                         .joined_inputs = copy_counts.empty() ? engine::DatasetNames()
-                                                              : engine::DatasetNames{kReplicaDigestsDataset},
-                         .record_cost_us = 300});
+                                        digested_pool_size, damaged_copies};
+  engine::StageSpec stage{.name = stage_name,
+                          .function = kCompareFunction,
+                          .progress_label = progress_label,
+                          .parameters = serialize(parameters),
+                          .inputs = {input_dataset},
+                          .record_cost_us = 300};
+  if (digested_pool_size > 0) stage.inputs.emplace_back(kObjectDigestsDataset);
+  coordinator.run_stage(std::move(stage));
   require_no_difference(coordinator, job, parameters.difference_dataset);
   std::vector<std::string> pg_ids;
   for (auto cursor = coordinator.open_cursor(unread_dataset, {});
@@ -196,9 +287,9 @@ bool run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& jo
 void register_replica_tasks(engine::TaskRegistry& registry, const job::RecoveryJob& job) {
   register_replica_selection_task(registry);
   register_replica_count_task(registry, job.get_backend().cluster);
-  register_replica_digest_task(registry, job.get_backend().cluster);
+  register_replica_digest_tasks(registry, job.get_backend().cluster, job.get_backend().devices);
   registry[kCompareFunction] = [&cluster = job.get_backend().cluster](engine::TaskContext& context) {
-    compare_objects(context, *cluster.get_replica_comparator());
+    ComparisonTask(context, *cluster.get_replica_comparator()).compare_objects();
   };
   registry[kReportFunction] = report_unread_copies;
 }
@@ -231,14 +322,36 @@ ReplicaComparison::ReplicaComparison(engine::Coordinator& coordinator, const job
   std::tie(pools_, down_osds_) = deserialize<ReplicatedPools>(value);
 }
 
-// A data pool has many more PGs, and the log of one rarely has an object that is absent.
+// A data pool has many more PGs, and the log of one rarely has an object that is absent. With device access,
+// only the PGs of a failed agent need it, and the comparison enables those.
 void ReplicaComparison::enable_replica_reads() const {
   const store::PoolId pool = job_.get_parameters().settings.metadata_pool;
   if (!pools_.contains(pool)) return;
   coordinator_.memoize_value("replica_reads_enabled", [&] {
-    comparator_->enable_replica_reads(pool);
+    if (!scan::uses_devices(job_.get_parameters().scan_options.path) || !coordinator_.has_device_worker())
+      comparator_->enable_replica_reads(pool);
     return std::string();
   });
+}
+
+void ReplicaComparison::start_digests() {
+  const job::JobParameters& parameters = job_.get_parameters();
+  if (!pools_.contains(parameters.settings.metadata_pool)) return;
+  digest_branch_ = coordinator_.start_branch([this, &parameters](engine::Coordinator& branch) {
+    branch.wait_for_stage_start(scan::kScanStageName);
+    digests_ = digest_replicas(branch, *comparator_,
+                               job_.get_backend().cluster.get_pool(parameters.settings.metadata_pool),
+                               scan::make_path_parameters(parameters.settings, parameters.scan_options));
+  });
+}
+
+engine::RangeSet ReplicaComparison::wait_for_unproven_keys() {
+  if (digest_branch_) digest_branch_->join();
+  engine::RangeSet keys;
+  for (const store::PoolId pool : pools_) keys.add_range(scan::get_manifest_keys(pool));
+  for (const engine::KeyRange range : digests_.equal_keys.get_ranges()) keys.remove_range(range);
+  for (const DamagedCopy& copy : digests_.damaged_copies) keys.remove_range(copy.keys);
+  return keys;
 }
 
 // Returns whether an OSD has been down ever since the job began.
@@ -254,30 +367,31 @@ bool ReplicaComparison::wait_for_down_osds() const {
   return false;
 }
 
-void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) const {
+void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) {
   if (pools_.empty()) return;
   const evidence::Settings& settings = job_.get_parameters().settings;
-  const uint64_t request_count = select_replica_requests(coordinator_, settings, pools_);
-  const std::string has_earlier_failure =
-      coordinator_.memoize_value("has_earlier_osd_failure", [&] { return serialize(wait_for_down_osds()); });
+  const engine::RangeSet unproven_keys = wait_for_unproven_keys();
+  select_replica_requests(coordinator_, settings, unproven_keys);
+  const auto has_earlier_failure = deserialize<bool>(
+      coordinator_.memoize_value("has_earlier_osd_failure", [&] { return serialize(wait_for_down_osds()); }));
   // The probes of the comparison count as writes. Its refusal comes first, because it names the objects.
   find_omitted_objects();
-  for (const store::PoolId pool : pools_) comparator_->require_readable_replicas(pool);
-  std::map<store::PoolId, uint32_t> copy_counts;
-  if (const store::PoolId pool = settings.metadata_pool; pools_.contains(pool)) {
-    digest_replicas(coordinator_, *comparator_, pool, request_count);
-    copy_counts[pool] = job_.get_backend().cluster.get_pool(pool).size;
+  for (const store::PoolId pool : pools_) {
+    if (has_keys_of_pool(unproven_keys, pool)) comparator_->require_readable_replicas(pool);
   }
-  if (!run_comparison(coordinator_, job_, kCompareFunction, "plan", std::string(kReplicaRequestsDataset),
-                      kUnreadReplicasDataset, copy_counts)) {
-    return;
-  }
+  const bool has_unread_copy =
+      run_comparison(coordinator_, job_, kCompareFunction, "plan", std::string(kReplicaRequestsDataset),
+                     kUnreadReplicasDataset, job_.get_backend().cluster.get_pool(settings.metadata_pool).size,
+                     digests_.damaged_copies);
+  if (!has_unread_copy && digests_.damaged_copies.empty()) return;
+  const auto had_undersized_pg =
+      deserialize<bool>(coordinator_.get_value(kUndersizedStartValue).value_or(serialize(true)));
   engine::StageResult result = coordinator_.run_stage(
       {.name = kReportFunction,
        .function = kReportFunction,
        .progress_label = "plan",
        .parameters =
-           has_earlier_failure + coordinator_.get_value(kUndersizedStartValue).value_or(serialize(true)),
+           serialize(ReportParameters{has_earlier_failure, had_undersized_pg, digests_.damaged_copies}),
        .joined_inputs = {kUnreadReplicasDataset},
        .tasks = {{.description = "unread copies"}}});
   if (const uint64_t count = result.record_counts[std::string(rules::kAuditDataset)])
@@ -297,12 +411,19 @@ std::vector<std::string> ReplicaComparison::find_omitted_objects() const {
   }));
 }
 
-void ReplicaComparison::require_complete_scan() const {
+void ReplicaComparison::require_complete_scan() {
   if (pools_.empty() || !coordinator_.get_value(job::kScanTotalsValue)) return;
   admin::require_no_stored_refusal(job_);
   require_no_omission(job_, find_omitted_objects());
-  if (pools_.contains(job_.get_parameters().settings.metadata_pool))
-    require_complete_dirfrags(coordinator_, job_);
+  const engine::RangeSet unproven_keys = wait_for_unproven_keys();
+  if (has_keys_of_pool(unproven_keys, job_.get_parameters().settings.metadata_pool))
+    require_complete_dirfrags(coordinator_, job_, unproven_keys);
+  std::vector<std::string> differences;
+  for (auto cursor = coordinator_.open_cursor(kUnconfirmedDifferencesDataset, {});
+       cursor->is_valid() && differences.size() <= kMaxDescribedPgCount; cursor->advance()) {
+    differences.push_back(cursor->get_record());
+  }
+  require_no_omission(job_, std::move(differences));
 }
 
 void require_equal_replicas(engine::Coordinator& coordinator, const job::RecoveryJob& job) {

@@ -1,8 +1,9 @@
-// Refuses a plan that would destroy what another OSD's copy still has. The scan reads only the primary's copy
-// of each object, and no other copy ever changes the plan. journal/bad-primary-copies.md has the reasons.
+// Refuses a plan whose evidence differs from another OSD's copy. The scan reads one copy of each object, and
+// no other copy ever changes the plan. journal/bad-primary-copies.md has the reasons.
 #pragma once
 
 #include "job/recovery_job.h"
+#include "recovery/replica_digests.h"
 
 namespace nsrebuild::recovery {
 
@@ -20,15 +21,20 @@ class ReplicaComparison {
   // Call it before the PG versions are recorded, because it raises them.
   void enable_replica_reads() const;
 
+  // Digests the copies of the metadata pool in a branch. Call it just before the scan, which it follows.
+  void start_digests();
+
   // Throws Error(kRefused), with the repair, if the copies of an object differ. Adds the findings about
   // unread copies to the audit log and to `summary`.
-  void compare_planned_objects(plan::PlanSummary& summary) const;
+  void compare_planned_objects(plan::PlanSummary& summary);
 
   // Refuses likewise if the scan has omitted objects or dentries.
-  void require_complete_scan() const;
+  void require_complete_scan();
 
  private:
   bool wait_for_down_osds() const;
+  // Waits for the digests. Returns the keys at which librados has to compare the copies, and safely can.
+  engine::RangeSet wait_for_unproven_keys();
   std::vector<std::string> find_omitted_objects() const;
 
   engine::Coordinator& coordinator_;
@@ -37,6 +43,8 @@ class ReplicaComparison {
   engine::Duration start_time_;
   std::set<store::PoolId> pools_;  // Those with replicas.
   std::map<int32_t, uint32_t> down_osds_;
+  DigestResult digests_;
+  std::unique_ptr<engine::Branch> digest_branch_;  // It sets digests_.
 };
 
 // For a sealed plan, before each series of writes: compares again the objects with a copy that could not be

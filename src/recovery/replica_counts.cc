@@ -23,13 +23,16 @@ constexpr std::chrono::seconds kReportPollInterval{1};
 constexpr size_t kMaxDescribedCount = 10;
 
 void count_replica_keys(engine::TaskContext& context, store::ReplicaComparator& comparator) {
-  const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
+  const auto parameters =
+      deserialize<std::pair<store::PoolId, engine::RangeSet>>(context.get_stage_parameters());
+  const store::PoolId pool = parameters.first;
   engine::GroupReader reader(context, scan::kIncompleteDirfragsDataset);
   engine::for_each_key_batch(
       context, {scan::kIncompleteDirfragsDataset}, [&](std::span<const uint64_t> keys) {
         std::vector<scan::IncompleteDirfrag> dirfrags;
         std::vector<store::ReplicaRequest> requests;
         for (const uint64_t key : keys) {
+          if (!parameters.second.contains_range({key, key})) continue;
           reader.read_group(key, [&](scan::IncompleteDirfrag&& dirfrag) {
             requests.push_back({dirfrag.name});
             dirfrags.push_back(std::move(dirfrag));
@@ -159,13 +162,14 @@ std::vector<std::string> list_omitted_objects(engine::Coordinator& coordinator, 
   return omissions;
 }
 
-void require_complete_dirfrags(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+void require_complete_dirfrags(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                               const engine::RangeSet& keys) {
   if (!coordinator.open_cursor(scan::kIncompleteDirfragsDataset, {})->is_valid()) return;
   const store::PoolId pool = job.get_parameters().settings.metadata_pool;
   job.get_backend().cluster.get_replica_comparator()->require_readable_replicas(pool);
   coordinator.run_stage({.name = kStageName,
                          .progress_label = "plan",
-                         .parameters = serialize(pool),
+                         .parameters = serialize(std::pair(pool, keys)),
                          .inputs = {scan::kIncompleteDirfragsDataset},
                          .record_cost_us = 300});
   std::vector<std::string> omissions;

@@ -2,6 +2,7 @@
 // replicas misses that if the plan does not change the object, or if the scanned OSD has since failed.
 #pragma once
 
+#include "engine/range_set.h"
 #include "job/recovery_job.h"
 
 namespace nsrebuild::recovery {
@@ -17,7 +18,8 @@ std::vector<std::string> list_omitted_objects(engine::Coordinator& coordinator, 
 // Unless `omissions` is empty, refuses `job` until it is replaced.
 void require_no_omission(const job::RecoveryJob& job, std::vector<std::string> omissions);
 
-// Compares the key count of each scan::IncompleteDirfrag with its copies, and refuses likewise.
-void require_complete_dirfrags(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+// Compares the key count of each scan::IncompleteDirfrag in `keys` with its copies, and refuses likewise.
+void require_complete_dirfrags(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                               const engine::RangeSet& keys);
 
 }  // namespace nsrebuild::recovery

@@ -3,84 +3,276 @@
 #include <fmt/format.h>
 
 #include "base/shortcuts.h"
-#include "engine/job.h"
-#include "recovery/replica_selection.h"
+#include "scan/device_client.h"
 #include "scan/manifest.h"
+#include "store/placement.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
-constexpr char kStageName[] = "digest_replicas";
-constexpr char kLoadedHostCountValue[] = "replica_digest_host_count";
-constexpr uint64_t kMinRequestsPerPg = 32;
+constexpr char kPgFunction[] = "digest_replica_pgs";
+constexpr char kObjectFunction[] = "digest_replica_objects";
+constexpr char kDeviceObjectsCounter[] = "device_digested_objects";
+constexpr char kLibradosObjectsCounter[] = "librados_digested_objects";
+constexpr size_t kLibradosBatchSize = 512;
 
-void digest_copies(engine::TaskContext& context, store::ReplicaComparator& comparator) {
-  const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
-  const auto copy_index = deserialize<uint32_t>(context.get_task_parameters());
-  engine::GroupReader<store::ReplicaRequest> reader(context, kReplicaRequestsDataset);
-  engine::for_each_key_batch(context, {kReplicaRequestsDataset}, [&](std::span<const uint64_t> keys) {
-    std::vector<uint64_t> request_keys;
-    std::vector<store::ReplicaRequest> requests;
-    for (const uint64_t key : keys) {
-      reader.read_group(key, [&](store::ReplicaRequest&& request) {
-        request_keys.push_back(key);
-        requests.push_back(std::move(request));
-      });
-    }
-    const auto digests = comparator.digest_copies(pool, requests, copy_index);
-    for (size_t index = 0; index < requests.size(); ++index) {
-      if (!digests[index]) continue;
-      context.get_output(kReplicaDigestsDataset)
-          .append_record(request_keys[index], NamedDigest{requests[index].name, *digests[index]});
-    }
-  });
+// Its keys are the positions of the PG.
+struct CopyTask {
+  scan::PoolTask pg;
+  int32_t osd = -1;
+  uint32_t copy_index = 0;
+  uint32_t copy_count = 0;
+  NSREBUILD_FIELDS(pg, osd, copy_index, copy_count)
+};
+
+// The digests of adjacent ranges add up, so a task may be split anywhere.
+struct RangeDigest {
+  uint32_t pg_count = 0;
+  int32_t osd = -1;
+  uint64_t position_count = 0;
+  uint64_t sum = 0;
+  NSREBUILD_FIELDS(pg_count, osd, position_count, sum)
+};
+
+// Under the first position of the range.
+Dataset<RangeDigest> get_range_dataset(int round_index) {
+  return round_index == 0 ? Dataset<RangeDigest>{"range_digests"}
+                          : Dataset<RangeDigest>{"range_digests.retry"};
 }
+
+constexpr Dataset<DamagedCopy> kDamagedCopiesDataset{"damaged_copies"};
+
+struct DigestParameters {
+  scan::PathParameters paths;
+  int round_index = 0;
+  NSREBUILD_FIELDS(paths, round_index)
+};
+
+template <class Consumer>
+void for_each_digest(const scan::Batch& batch, Consumer consume) {
+  scan::DigestRecord record;
+  for (std::string_view records = batch.records; !records.empty();) {
+    consume_serialized(records, record);
+    consume(record);
+  }
+}
+
+class CopyReader {
+ public:
+  CopyReader(engine::TaskContext& context, scan::DeviceClient* devices)
+      : context_(context),
+        devices_(devices),
+        parameters_(deserialize<DigestParameters>(context.get_stage_parameters())),
+        task_(deserialize<CopyTask>(context.get_task_parameters())),
+        range_{static_cast<uint32_t>(context.get_range().first),
+               static_cast<uint32_t>(context.get_range().last)} {}
+
+  void write_range_digests() {
+    read_device([&](const scan::Batch& batch) {
+      if (!batch.deferred_objects.empty()) return;
+      RangeDigest digest{task_.pg.pg_count, task_.osd, batch.next_position - batch.first_position};
+      for_each_digest(batch, [&](const scan::DigestRecord& record) { digest.sum += record.digest; });
+      context_.get_output(get_range_dataset(parameters_.round_index))
+          .append_record(batch.first_position, digest);
+    });
+  }
+
+  void write_object_digests(store::ReplicaComparator& comparator) {
+    const std::optional<scan::DeviceFailure> failure = read_device([&](const scan::Batch& batch) {
+      for_each_digest(batch, [&](const scan::DigestRecord& record) {
+        write_digest(record.name, {task_.osd, record.digest});
+      });
+      for (const store::ObjectId& object : batch.deferred_objects) write_digest(object.name, {});
+    });
+    if (failure == scan::DeviceFailure::kDamagedTable) {
+      const uint32_t pg_index = store::compute_pg_index(range_.first, task_.pg.pg_count);
+      const engine::KeyRange keys =
+          scan::get_manifest_keys(task_.pg.pool, store::compute_pg_range(pg_index, task_.pg.pg_count));
+      context_.get_output(kDamagedCopiesDataset)
+          .append_record(keys.first,
+                         DamagedCopy{store::format_pg_id(task_.pg.pool, pg_index), task_.osd, keys});
+    } else if (failure) {
+      read_through_librados(comparator);
+    }
+  }
+
+ private:
+  // Returns false if the task has no further position.
+  bool advance_range(uint64_t next_position) {
+    if (next_position > range_.last) return false;
+    range_.first = next_position;
+    return context_.checkpoint(next_position);
+  }
+
+  std::optional<scan::DeviceFailure> read_device(const std::function<void(const scan::Batch&)>& consume) {
+    const scan::ScanPath path = parameters_.paths.path;
+    if (devices_ == nullptr || !scan::uses_devices(path) || !devices_->has_access(task_.osd) ||
+        (path == scan::ScanPath::kAuto && !devices_->has_efficient_readers()))
+      return scan::DeviceFailure::kNoAccess;
+    const scan::BatchRequest request{.pool = task_.pg.pool,
+                                     .is_metadata_pool = task_.pg.is_metadata_pool,
+                                     .format = scan::BatchFormat::kDigests,
+                                     .range = range_,
+                                     .replaces_primary = task_.copy_index > 0};
+    return devices_->read_batches(context_, task_.pg, task_.osd, parameters_.paths.pools, request,
+                                  [&](const scan::Batch& batch) {
+                                    context_.add_counter(kDeviceObjectsCounter, batch.listed_count);
+                                    consume(batch);
+                                    return advance_range(batch.next_position);
+                                  });
+  }
+
+  // Only the primary lists objects.
+  void read_through_librados(store::ReplicaComparator& comparator) {
+    const auto digest_objects = [&](std::span<store::ObjectId> objects, uint64_t next_position) {
+      std::vector<store::ReplicaRequest> requests;
+      for (store::ObjectId& object : objects) {
+        if (scan::classify_object(true, object.rados_namespace, object.name).kind !=
+            scan::ObjectKind::kUnrecognized)
+          requests.push_back({std::move(object.name)});
+      }
+      context_.add_counter(kLibradosObjectsCounter, requests.size());
+      for (auto request = requests.begin();
+           const auto& digest : comparator.digest_copies(task_.pg.pool, requests, task_.copy_index)) {
+        write_digest(request++->name, digest.value_or(store::CopyDigest{}));
+      }
+      return advance_range(next_position);
+    };
+    context_.get_store().list_objects(task_.pg.pool, store::HashRange(range_), [&](store::ListPage& page) {
+      return scan::for_each_page_part(page, range_.first, kLibradosBatchSize, digest_objects);
+    });
+  }
+
+  void write_digest(std::string_view name, store::CopyDigest copy) {
+    context_.get_output(kObjectDigestsDataset)
+        .append_record(scan::get_manifest_key(task_.pg.pool, store::compute_position("", name)),
+                       NamedDigest{std::string(name), copy, task_.copy_count});
+  }
+
+  engine::TaskContext& context_;
+  scan::DeviceClient* devices_;
+  const DigestParameters parameters_;
+  const CopyTask task_;
+  store::HashRange range_;  // The remaining positions.
+};
+
+class DigestStages {
+ public:
+  DigestStages(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
+               const store::PoolInfo& pool, const scan::PathParameters& paths)
+      : coordinator_(coordinator), comparator_(comparator), pool_(pool), paths_(paths) {}
+
+  DigestResult digest_replicas() {
+    // The second round has the copies whose probe has timed out, or whose agent was late.
+    if (are_shortcuts_enabled() && scan::uses_devices(paths_.path) && digest_pgs(0) && !is_pool_equal())
+      digest_pgs(1);
+    if (is_pool_equal()) return std::move(result_);
+    comparator_.require_readable_replicas(pool_.id);
+    run_stage(kObjectFunction, kObjectFunction, 0, [](const store::PgCopies&, int32_t) { return true; });
+    std::set<std::pair<std::string, int32_t>> copies;  // Each part of a split task may report its copy.
+    for (auto cursor = coordinator_.open_cursor(kDamagedCopiesDataset, {}); cursor->is_valid();
+         cursor->advance()) {
+      const DamagedCopy copy = cursor->get_record();
+      if (copies.emplace(copy.pg_id, copy.osd).second) result_.damaged_copies.push_back(copy);
+    }
+    return std::move(result_);
+  }
+
+ private:
+  using PgRange = std::pair<uint32_t, uint32_t>;
+
+  bool is_pool_equal() const { return result_.equal_keys.contains_range(scan::get_manifest_keys(pool_.id)); }
+
+  // Returns whether any device was read.
+  bool digest_pgs(int round_index) {
+    run_stage(round_index == 0 ? kPgFunction : fmt::format("{}.retry", kPgFunction), kPgFunction, round_index,
+              [&](const store::PgCopies& pg, int32_t osd) {
+                const auto sums = sums_.find({pg.range.first, pg.range.last});
+                return sums == sums_.end() || !sums->second.contains(osd);
+              });
+    std::map<std::pair<PgRange, int32_t>, RangeDigest> totals;
+    for (auto cursor = coordinator_.open_cursor(get_range_dataset(round_index), {}); cursor->is_valid();
+         cursor->advance()) {
+      const RangeDigest digest = cursor->get_record();
+      const store::HashRange range = store::compute_pg_range(
+          store::compute_pg_index(static_cast<uint32_t>(cursor->get_key()), digest.pg_count),
+          digest.pg_count);
+      RangeDigest& total = totals[{{range.first, range.last}, digest.osd}];
+      total.position_count += digest.position_count;
+      total.sum += digest.sum;
+      if (total.position_count == uint64_t{range.last} - range.first + 1)
+        sums_[{range.first, range.last}][digest.osd] = total.sum;
+    }
+    for (const auto& [range, sums] : sums_) {
+      const auto is_equal = [first = sums.begin()->second](const auto& entry) {
+        return entry.second == first;
+      };
+      if (std::cmp_greater_equal(sums.size(), pool_.size) && std::ranges::all_of(sums, is_equal))
+        result_.equal_keys.add_range(scan::get_manifest_keys(pool_.id, {range.first, range.second}));
+    }
+    return !totals.empty();
+  }
+
+  // Has a task for each selected copy of each PG that is not known to be equal.
+  void run_stage(std::string name, std::string function, int round_index,
+                 const std::function<bool(const store::PgCopies&, int32_t osd)>& is_selected) {
+    engine::StageSpec stage{.name = std::move(name),
+                            .function = std::move(function),
+                            .parameters = serialize(DigestParameters{paths_, round_index})};
+    const std::vector<store::PgCopies> pgs = comparator_.list_pg_copies(pool_.id);
+    std::set<std::string_view> hosts;
+    for (const store::PgCopies& pg : pgs) {
+      hosts.insert(pg.hosts.begin(), pg.hosts.end());
+      if (pg.osds.size() < 2 ||
+          result_.equal_keys.contains_range(scan::get_manifest_keys(pool_.id, pg.range)))
+        continue;
+      CopyTask task{.pg = {.pool = pool_.id,
+                           .is_metadata_pool = true,
+                           .pg_count = static_cast<uint32_t>(pgs.size()),
+                           .primary_osd = pg.osds.front()},
+                    .copy_count = static_cast<uint32_t>(pg.osds.size())};
+      for (; task.copy_index < task.copy_count; ++task.copy_index) {
+        task.osd = pg.osds[task.copy_index];
+        if (!is_selected(pg, task.osd)) continue;
+        stage.tasks.push_back({serialize(task),
+                               {pg.range.first, pg.range.last},
+                               pg.hosts[task.copy_index],
+                               fmt::format("PG {} on osd.{}", pg.pg_id, task.osd)});
+      }
+    }
+    // The OSD of a dead agent also serves the planner, so only a host's share of the threads may read from
+    // it.
+    if (stage.function == kObjectFunction) stage.loaded_host_count = hosts.size();
+    if (scan::uses_devices(paths_.path))
+      stage.get_task_osd = [](const engine::TaskSpec& task) {
+        return deserialize<CopyTask>(task.parameters).osd;
+      };
+    coordinator_.run_stage(std::move(stage));
+  }
+
+  engine::Coordinator& coordinator_;
+  store::ReplicaComparator& comparator_;
+  const store::PoolInfo& pool_;
+  const scan::PathParameters& paths_;
+  std::map<PgRange, std::map<int32_t, uint64_t>> sums_;  // Of the complete copies, by OSD.
+  DigestResult result_;
+};
 
 }  // namespace
 
-void register_replica_digest_task(engine::TaskRegistry& registry, store::Cluster& cluster) {
-  registry[kStageName] = [&cluster](engine::TaskContext& context) {
-    digest_copies(context, *cluster.get_replica_comparator());
+void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluster& cluster,
+                                   scan::DeviceClient* devices) {
+  registry[kPgFunction] = [devices](engine::TaskContext& context) {
+    CopyReader(context, devices).write_range_digests();
+  };
+  registry[kObjectFunction] = [&cluster, devices](engine::TaskContext& context) {
+    CopyReader(context, devices).write_object_digests(*cluster.get_replica_comparator());
   };
 }
 
-void digest_replicas(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
-                     store::PoolId pool, uint64_t request_count) {
-  std::optional<std::vector<store::PgCopies>> pgs;
-  const auto host_count = deserialize<uint32_t>(coordinator.memoize_value(kLoadedHostCountValue, [&] {
-    std::set<std::string_view> hosts;
-    pgs = comparator.list_pg_copies(pool);
-    for (const store::PgCopies& pg : *pgs) hosts.insert(pg.hosts.begin(), pg.hosts.end());
-    const bool is_useful = are_shortcuts_enabled() && request_count >= kMinRequestsPerPg * pgs->size();
-    return serialize(static_cast<uint32_t>(is_useful ? hosts.size() : 0));
-  }));
-  if (host_count < 2) return;
-  if (!pgs) pgs = comparator.list_pg_copies(pool);
-  engine::StageSpec stage{.name = kStageName,
-                          .function = kStageName,
-                          .progress_label = "plan",
-                          .parameters = serialize(pool),
-                          .inputs = {kReplicaRequestsDataset},
-                          .loaded_host_count = host_count};
-  for (const store::PgCopies& pg : *pgs) {
-    const engine::KeyRange keys{scan::get_manifest_key(pool, pg.range.first),
-                                scan::get_manifest_key(pool, pg.range.last)};
-    for (uint32_t index = 0; index < pg.hosts.size(); ++index)
-      stage.tasks.push_back(
-          {serialize(index), keys, pg.hosts[index], fmt::format("copy {} of PG {}", index, pg.pg_id)});
-  }
-  coordinator.run_stage(std::move(stage));
-}
-
-bool has_equal_copies(std::span<const NamedDigest> digests, std::string_view name, size_t copy_count) {
-  std::set<int32_t> osds;
-  std::set<uint64_t> values;
-  for (const NamedDigest& digest : digests) {
-    if (digest.name != name) continue;
-    osds.insert(digest.copy.osd);
-    values.insert(digest.copy.digest);
-  }
-  return osds.size() >= copy_count && values.size() == 1;
+DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
+                             const store::PoolInfo& pool, const scan::PathParameters& paths) {
+  return DigestStages(coordinator, comparator, pool, paths).digest_replicas();
 }
 
 }  // namespace nsrebuild::recovery

@@ -1,31 +1,44 @@
-// A shortcut of the replica comparison on several hosts: each host digests the copies on its own OSDs, so
-// that no object crosses the network. See journal/bad-primary-copies.md.
+// Digests every copy of the metadata pool on the host that has it, so that no object crosses the network. See
+// journal/replica-digests.md.
 #pragma once
 
-#include "engine/groups.h"
-#include "engine/stage.h"
-#include "store/cluster.h"
+#include "engine/job.h"
+#include "engine/range_set.h"
+#include "scan/scan_paths.h"
 #include "store/replica_comparator.h"
 
 namespace nsrebuild::recovery {
 
 struct NamedDigest {
   std::string name;
-  store::CopyDigest copy;
-  NSREBUILD_FIELDS(name, copy)
+  store::CopyDigest copy;   // Its OSD is -1 if the copy could not be read.
+  uint32_t copy_count = 0;  // The acting OSDs of the object's PG.
+  NSREBUILD_FIELDS(name, copy, copy_count)
 };
 
-// Under the keys of kReplicaRequestsDataset.
-constexpr Dataset<NamedDigest> kReplicaDigestsDataset{"replica_digests"};
+// Under scan::get_manifest_key of the object. It omits DigestResult::equal_keys.
+constexpr Dataset<NamedDigest> kObjectDigestsDataset{"object_digests"};
 
-void register_replica_digest_task(engine::TaskRegistry& registry, store::Cluster& cluster);
+// A replica with a wrong checksum in its database. Its OSD would abort in a read through librados.
+struct DamagedCopy {
+  std::string pg_id;
+  int32_t osd = -1;
+  engine::KeyRange keys;
+  NSREBUILD_FIELDS(pg_id, osd, keys)
+};
 
-// Writes kReplicaDigestsDataset for the requests in `pool`, unless their `request_count` is too low to pay
-// for a task for each copy of each PG, or one host has all copies.
-void digest_replicas(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
-                     store::PoolId pool, uint64_t request_count);
+// The keys are those of scan::get_manifest_key.
+struct DigestResult {
+  // The devices of as many OSDs as the pool's size have the same objects here, with equal contents.
+  engine::RangeSet equal_keys;
+  std::vector<DamagedCopy> damaged_copies;
+};
 
-// Returns whether `digests` show that `copy_count` different OSDs have equal copies of the object `name`.
-bool has_equal_copies(std::span<const NamedDigest> digests, std::string_view name, size_t copy_count);
+void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluster& cluster,
+                                   scan::DeviceClient* devices);
+
+// Sends no write. It digests each object of a PG only if the sums of that PG's devices are not all equal.
+DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
+                             const store::PoolInfo& pool, const scan::PathParameters& paths);
 
 }  // namespace nsrebuild::recovery

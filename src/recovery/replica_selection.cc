@@ -1,5 +1,7 @@
 #include "recovery/replica_selection.h"
 
+#include <set>
+
 #include "cephfs/journal.h"
 #include "engine/groups.h"
 #include "plan/plan.h"
@@ -19,8 +21,8 @@ constexpr uint64_t kMaxLostObjectCount = uint64_t{1} << 16;
 struct SelectionParameters {
   store::PoolId metadata_pool = -1;
   std::vector<uint32_t> ranks;
-  std::set<store::PoolId> pools;
-  NSREBUILD_FIELDS(metadata_pool, ranks, pools)
+  engine::RangeSet selected_keys;
+  NSREBUILD_FIELDS(metadata_pool, ranks, selected_keys)
 };
 
 // The journals, purge queues and tables, with the objects that the primary OSDs lack.
@@ -80,9 +82,9 @@ class SystemObjects {
 void select_objects(engine::TaskContext& context) {
   const auto parameters = deserialize<SelectionParameters>(context.get_stage_parameters());
   const auto add_request = [&](store::PoolId pool, const store::ReplicaRequest& request) {
-    if (!parameters.pools.contains(pool)) return;
-    context.get_output(kReplicaRequestsDataset)
-        .append_record(scan::get_manifest_key(pool, store::compute_position("", request.name)), request);
+    const uint64_t key = scan::get_manifest_key(pool, store::compute_position("", request.name));
+    if (parameters.selected_keys.contains_range({key, key}))
+      context.get_output(kReplicaRequestsDataset).append_record(key, request);
   };
   engine::GroupReader changes(context, plan::kObjectChangesDataset);
   const auto add_change = [&](const plan::ObjectChange& change) {
@@ -111,17 +113,17 @@ void register_replica_selection_task(engine::TaskRegistry& registry) {
   registry[kStageName] = select_objects;
 }
 
-uint64_t select_replica_requests(engine::StageRunner& runner, const evidence::Settings& settings,
-                                 const std::set<store::PoolId>& pools) {
-  engine::StageResult result = runner.run_stage(
+void select_replica_requests(engine::StageRunner& runner, const evidence::Settings& settings,
+                             const engine::RangeSet& selected_keys) {
+  if (selected_keys.is_empty()) return;
+  runner.run_stage(
       {.name = kStageName,
        .function = kStageName,
        .progress_label = "plan",
-       .parameters = serialize(SelectionParameters{settings.metadata_pool, settings.ranks, pools}),
+       .parameters = serialize(SelectionParameters{settings.metadata_pool, settings.ranks, selected_keys}),
        .inputs = {std::string(plan::kObjectChangesDataset), std::string(evidence::kSystemEvidenceDataset)},
        .side_inputs = {scan::kSystemObjectsDataset},
        .record_cost_us = 2});
-  return result.record_counts[std::string(kReplicaRequestsDataset)];
 }
 
 }  // namespace nsrebuild::recovery

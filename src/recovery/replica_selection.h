@@ -1,8 +1,7 @@
 // Selects the objects whose other copies may have what the plan overwrites or reports as lost.
 #pragma once
 
-#include <set>
-
+#include "engine/range_set.h"
 #include "engine/stage.h"
 #include "evidence/settings.h"
 #include "store/replica_comparator.h"
@@ -14,9 +13,8 @@ constexpr Dataset<store::ReplicaRequest> kReplicaRequestsDataset{"replica_reques
 
 void register_replica_selection_task(engine::TaskRegistry& registry);
 
-// Writes kReplicaRequestsDataset for the objects in `pools`. Runs after planner::build_plan. Returns its
-// record count.
-uint64_t select_replica_requests(engine::StageRunner& runner, const evidence::Settings& settings,
-                                 const std::set<store::PoolId>& pools);
+// Writes kReplicaRequestsDataset, in `selected_keys` only. Runs after planner::build_plan.
+void select_replica_requests(engine::StageRunner& runner, const evidence::Settings& settings,
+                             const engine::RangeSet& selected_keys);
 
 }  // namespace nsrebuild::recovery

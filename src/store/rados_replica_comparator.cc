@@ -3,15 +3,14 @@
 #include "store/rados_replica_comparator.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <algorithm>
-#include <numeric>
 #include <thread>
 
 #include "store/balanced_reader.h"
 #include "store/ceph_json.h"
 #include "store/object_comparison.h"
+#include "store/object_digest.h"
 #include "store/osd_map_history.h"
 #include "store/pg_versions.h"
 #include "store/placement.h"
@@ -35,6 +34,28 @@ struct PendingObject {
   bool is_refused = false;  // An OSD has refused the last read.
 
   bool is_readable() const { return !comparison.is_complete() && !is_refused && remaining_read_count > 0; }
+};
+
+struct PartialDigest {
+  size_t request_index = 0;
+  ReadRequest next_read;
+  std::optional<ObjectDigest> digest;  // Unset for an absent object.
+  std::optional<int32_t> osd;          // The sender of the earlier pages.
+  bool has_page = false;               // Whether the last read had a result.
+  bool has_more_omap = false;
+
+  void add_page(const ReadResult& page) {
+    has_page = true;
+    has_more_omap = page.has_more_omap && !page.omap.empty();
+    if (!page.exists) return digest.reset();
+    if (!digest) {
+      digest.emplace(next_read.object.name, page.version, page.size);
+      for (const auto& [name, value] : page.xattrs) digest->add_entry(name, value);
+      digest->add_bytes(page.omap_header);
+    }
+    for (const auto& [key, value] : page.omap) digest->add_entry(key, value);
+    if (has_more_omap) next_read.omap_range->start_after = page.omap.back().first;
+  }
 };
 
 struct PgOsds {
@@ -114,37 +135,40 @@ class RadosReplicaComparator : public ReplicaComparator {
     }
     std::vector<PgCopies> pgs;
     for (const PgPlacement& placement : cluster_.list_recent_pg_placements(pool)) {
-      pgs.push_back({placement.pg_id, placement.range, {placement.host}});
-      for (const int32_t osd : placement.replica_osds) pgs.back().hosts.push_back(hosts[osd]);
+      PgCopies& pg = pgs.emplace_back(PgCopies{placement.pg_id, placement.range, placement.replica_osds});
+      if (placement.primary_osd >= 0) pg.osds.insert(pg.osds.begin(), placement.primary_osd);
+      for (const int32_t osd : pg.osds) pg.hosts.push_back(hosts[osd]);
     }
     return pgs;
   }
 
   std::vector<std::optional<CopyDigest>> digest_copies(PoolId pool, std::span<const ReplicaRequest> requests,
                                                        uint32_t copy_index) override {
-    std::vector<std::optional<CopyDigest>> digests(requests.size(), CopyDigest{});
-    std::vector<ObjectComparison> objects;  // With one copy, each only steps through the pages.
-    for (const ReplicaRequest& request : requests) objects.emplace_back(pool, request, 1);
-    std::vector<size_t> indexes(requests.size());
-    std::iota(indexes.begin(), indexes.end(), 0);
-    while (!indexes.empty()) {
+    std::vector<std::optional<CopyDigest>> digests(requests.size());
+    std::vector<PartialDigest> objects;
+    for (size_t index = 0; index < requests.size(); ++index)
+      objects.push_back({index, ObjectComparison(pool, requests[index], 1).get_page_request()});
+    while (!objects.empty()) {
       std::vector<CopyRequest> reads;
-      reads.reserve(indexes.size());
-      for (const size_t index : indexes) reads.push_back({objects[index].get_page_request(), copy_index});
-      std::vector<std::optional<PageSummary>> pages(reads.size());
-      const std::vector<std::optional<int32_t>> osds = get_reader().read_objects(
-          reads, [&](size_t index, const ReadResult& result) { pages[index] = summarize_page(result); });
-      for (size_t read_index = 0; read_index < reads.size(); ++read_index) {
-        std::optional<CopyDigest>& copy = digests[indexes[read_index]];
-        const std::optional<int32_t> osd = osds[read_index];
-        if (!osd || !pages[read_index] || (copy->osd >= 0 && copy->osd != *osd)) {
-          copy.reset();
-          continue;
-        }
-        copy = {*osd, XXH3_64bits_withSeed(&pages[read_index]->digest, sizeof(uint64_t), copy->digest)};
-        objects[indexes[read_index]].add_page(*osd, std::move(*pages[read_index]));
+      reads.reserve(objects.size());
+      for (PartialDigest& object : objects) {
+        reads.push_back({object.next_read, copy_index});
+        object.has_page = false;
       }
-      std::erase_if(indexes, [&](size_t index) { return !digests[index] || objects[index].is_complete(); });
+      const std::vector<std::optional<int32_t>> osds = get_reader().read_objects(
+          reads, [&](size_t index, const ReadResult& result) { objects[index].add_page(result); });
+      std::vector<PartialDigest> unfinished_objects;
+      for (auto osd = osds.begin(); PartialDigest & object : objects) {
+        const int32_t sender = osd++->value_or(-1);
+        if (sender < 0 || !object.has_page || object.osd.value_or(sender) != sender) continue;
+        object.osd = sender;
+        if (object.has_more_omap) {
+          unfinished_objects.push_back(std::move(object));
+        } else {
+          digests[object.request_index] = {sender, object.digest ? object.digest->get_value() : 0};
+        }
+      }
+      objects = std::move(unfinished_objects);
     }
     return digests;
   }

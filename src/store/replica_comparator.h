@@ -33,14 +33,15 @@ struct ReplicaResult {
 
 struct CopyDigest {
   int32_t osd = -1;
-  uint64_t digest = 0;  // Of all that compare_copies compares.
+  uint64_t digest = 0;  // An ObjectDigest of all that compare_copies compares. 0 for an absent object.
   NSREBUILD_FIELDS(osd, digest)
 };
 
 struct PgCopies {
   std::string pg_id;
   HashRange range;
-  std::vector<std::string> hosts;  // Of the acting OSDs, by copy index. An unknown one is empty.
+  std::vector<int32_t> osds;       // The acting OSDs, by copy index. The first is the primary.
+  std::vector<std::string> hosts;  // Of `osds`. An unknown one is empty.
 };
 
 // Every method is thread-safe, and throws StoreError with ETIMEDOUT while a PG does not answer.

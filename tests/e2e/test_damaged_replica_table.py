@@ -21,6 +21,9 @@ def test_plan_aborts_no_replica(start_cluster):
     value = cluster.open_pool(cluster.metadata_pool).get_xattr(name, "parent")
     restart_with_flipped_bit(cluster, replica, pg_id, value)
     cluster.expect_abort(f"osd.{replica}")
-    cluster.run_nsrebuild("plan", expected_code=None)
+    result = cluster.run_nsrebuild("plan", expected_code=None)
     log = (cluster.directory / f"log/osd.{replica}.log").read_bytes()
     assert b"Caught signal (Aborted)" not in log, "the comparison of the replicas has aborted an OSD"
+    assert result.returncode == 0, result.stderr
+    (finding,) = (record for record in cluster.read_audit_log() if record["code"] == "replica-unreadable")
+    assert finding["detail"].startswith(f"PG {pg_id}: the database of osd.{replica} is damaged")

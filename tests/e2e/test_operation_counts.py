@@ -74,15 +74,19 @@ def test_snapshots_with_churn_and_an_offline_repair_cost_few_operations(start_cl
     assert 0 < repair_count <= 0.5 * FILE_COUNT, "the end of the repair must not read every first object"
 
 
-def test_each_copy_of_a_changed_dirfrag_is_read_once(start_cluster):
+def test_each_copy_of_a_dirfrag_is_read_once_through_librados(start_cluster):
     cluster = start_cluster(osds=3, replicas=3, pgs=4)
     faults.generate_damaged_filesystem(cluster, 10000)
 
     def measure_reads_per_object():
-        stages = cluster.query_nsrebuild("plan", "--restart")["stages"]
-        (counters,) = (stage["counters"] for stage in stages if stage["name"] == "compare_replicas")
-        assert counters["compared_objects"] > 200
-        return counters["copy_reads"] / counters["compared_objects"]
+        stages = cluster.query_nsrebuild("plan", "--restart", "--scan-path", "agent")["stages"]
+        counters = {stage["name"]: stage["counters"] for stage in stages}
+        digests, comparison = counters["digest_replica_objects"], counters["compare_replicas"]
+        digested_count = digests["librados_digested_objects"]
+        # The comparison has the absent objects, and those of which a copy gave no digest.
+        absent_count = comparison["compared_objects"] - comparison.get("compared_digested_objects", 0)
+        assert digested_count > 600
+        return (digested_count + comparison["copy_reads"]) / (digested_count / 3 + absent_count)
 
     # Replicas refuse every read for some seconds after their PG's creation. Headers and tables have further
     # pages. Random OSDs would take 5.9 reads.

@@ -124,8 +124,9 @@ def test_bad_data_without_a_digest_is_refused(start_cluster):
     assert f"the copies of {len(DATA_OBJECTS)} objects differ" in result.stderr
 
 
-def test_outdated_dentry_in_a_dirfrag_that_the_plan_does_not_change_is_refused(start_cluster):
-    cluster = start_cluster(osds=2, replicas=2, pgs=1)
+@pytest.mark.parametrize("device_access", [False, True], ids=["librados", "device"])
+def test_outdated_dentry_in_a_dirfrag_that_the_plan_does_not_change_is_refused(start_cluster, device_access):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, device_access=device_access)
     name = format_object_name(create_tree(cluster)["/home"].inode)
     dentry_path = cluster.directory / "dentry"
     dentry_path.write_bytes(read_omap(cluster.open_pool(cluster.metadata_pool), name)["file1_head"])
@@ -246,22 +247,3 @@ def test_osd_that_is_out_and_replaced_is_no_earlier_failure(start_cluster):
     faults.resume_until_exit(command)
     assert cluster.query_nsrebuild("status")["unread_replica_pgs"] == [pg_id]
     assert "replica-unreadable" not in list_finding_codes(cluster)
-
-
-def test_digests_on_several_hosts_leave_only_a_differing_object_to_the_comparison(start_cluster):
-    conf = {"crush_location": "root=default host=host$id"}
-    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=conf)
-    with cluster.mount_client() as client:
-        client.make_directories("/large")
-        for index in range(600):  # A page has 512 keys.
-            client.write_file(f"/large/{index:03}", b"data")
-        name = format_object_name(client.snapshot_tree()["/large"].inode)
-    cluster.fail_flushed_filesystem()
-    stages = {stage["name"]: stage for stage in cluster.query_nsrebuild("plan")["stages"]}
-    assert stages["digest_replicas"]["task_count"] == 2 and stages["digest_replicas"]["written_records"] > 0
-
-    _, (primary, _) = locate_object(cluster, name)
-    restart_after_edits(cluster, primary, [(name, "rm-omap", "599_head")])
-    refusal = cluster.run_nsrebuild("plan", "--restart", expected_code=EXIT_REFUSED).stderr
-    assert f"the copies of 1 objects differ (of {name} " in refusal
-    assert "digest_replicas" in [stage["name"] for stage in cluster.query_nsrebuild("status")["stages"]]

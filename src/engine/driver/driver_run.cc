@@ -129,7 +129,9 @@ void DriverRun::write_values(OmapValues values, const std::optional<LogEntry>& l
 }
 
 const Stage& DriverRun::start_stage(StageStarted definition) {
-  definition.progress_label = progress_label_;
+  const bool joins_phase = progress_label_.empty() && !catalog_.get_stages().empty();
+  definition.progress_label =
+      joins_phase ? catalog_.get_stages().back().definition.progress_label : progress_label_;
   if (definition.uses_grid)
     definition.tasks = shuffle_->grid->relieve_hosts(std::move(definition.tasks), executor_.get_slow_hosts());
   return executor_.start_stage(std::move(definition));
@@ -146,6 +148,21 @@ void DriverRun::set_value(std::string_view name, std::string_view value) {
 void DriverRun::wait_with_reason(std::string_view reason, Duration duration) {
   const auto lock = executor_.lock_state();
   executor_.wait_with_reason(reason, duration, [this] { check_interruption(); });
+}
+
+void DriverRun::wait_for_stage_start(std::string_view name) {
+  const auto lock = executor_.lock_state();
+  wait_until([&] {
+    const Stage* stage = catalog_.find_stage(name);
+    return stage != nullptr && (stage->is_complete() || executor_.is_running(*stage));
+  });
+}
+
+bool DriverRun::has_device_worker() {
+  const auto lock = executor_.lock_state();
+  wait_until([this] { return term_.channel.is_discovery_complete(); });
+  return std::ranges::any_of(term_.channel.list_live_workers(),
+                             [](const WorkerInfo& worker) { return worker.device_reader_count > 0; });
 }
 
 StageResult DriverRun::run_stage(StageSpec spec) {

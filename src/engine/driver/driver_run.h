@@ -41,6 +41,8 @@ class DriverRun : public Coordinator {
   void delete_unsealed_datasets() override;
   void confirm_lease() override { write_values({}); }
   void wait_with_reason(std::string_view reason, Duration duration) override;
+  void wait_for_stage_start(std::string_view name) override;
+  bool has_device_worker() override;
 
  private:
   class RunningBranch;

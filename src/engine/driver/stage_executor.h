@@ -43,6 +43,7 @@ class StageExecutor {
 
   const Catalog& get_catalog() const { return catalog_; }
   const HostNames& get_slow_hosts() const { return scheduler_.get_slow_hosts(); }
+  bool is_running(const Stage& stage) const { return running_stages_.contains(stage.index); }
   void load_catalog();
   // Applies an entry that has been stored already.
   void apply_entry(const LogEntry& entry) { catalog_.apply_entry(entry); }

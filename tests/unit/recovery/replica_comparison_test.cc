@@ -4,7 +4,6 @@
 #include <mutex>
 
 #include "admin/pool_conditions.h"
-#include "base/shortcuts.h"
 #include "cephfs/journal.h"
 #include "job_fixture.h"
 #include "plan/plan.h"
@@ -32,23 +31,26 @@ class ReplicatedCluster : public lab::MemoryCluster, store::ReplicaComparator {
   std::map<std::string, store::ReplicaResult>
       results;  // By object name. The other objects' copies are equal.
   std::set<std::pair<store::PoolId, std::string>> requests;
-  std::vector<std::string> hosts = {"a", "a", "a"};  // Of the three OSDs, which have the only PG.
-  // By object name, the result for the last copy. The other objects' digests are equal.
+  std::map<std::string, std::set<uint32_t>> digested_copies;  // By object name.
+  // By object name, the result for the last copy. The other objects' digests are equal, unless they are in
+  // `results`.
   std::map<std::string, std::optional<store::CopyDigest>> last_digests;
 
  private:
   std::vector<store::PgCopies> list_pg_copies(store::PoolId /*pool*/) override {
-    return {{"1.0", {}, hosts}};
+    return {{"1.0", {}, {0, 1, 2}, {"a", "b", "c"}}};
   }
 
   std::vector<std::optional<store::CopyDigest>> digest_copies(store::PoolId /*pool*/,
                                                               std::span<const store::ReplicaRequest> batch,
                                                               uint32_t copy_index) override {
+    const std::lock_guard lock(mutex_);
     std::vector<std::optional<store::CopyDigest>> digests;
     for (const store::ReplicaRequest& request : batch) {
-      digests.push_back(copy_index == 2 && last_digests.contains(request.name)
-                            ? last_digests.at(request.name)
-                            : store::CopyDigest{static_cast<int32_t>(copy_index), 7});
+      digested_copies[request.name].insert(copy_index);
+      auto& digest = digests.emplace_back(store::CopyDigest{static_cast<int32_t>(copy_index), 7});
+      if (copy_index == 2 && results.contains(request.name)) digest.reset();
+      if (copy_index == 2 && last_digests.contains(request.name)) digest = last_digests.at(request.name);
     }
     return digests;
   }
@@ -105,23 +107,21 @@ class ReplicaComparisonTest : public JobFixture {
   job::Backend replicated_backend_{store_, replicated_};
 };
 
-TEST_F(ReplicaComparisonTest, ComparesEachMetadataObjectThatChangesAndNoOtherDirfrag) {
+TEST_F(ReplicaComparisonTest, DigestsEachCopyOfTheMetadataAndComparesEachCreatedObject) {
   run_request(restart_job(), RequestKind::kRecover);
-  size_t changed_count = 0;
+  size_t created_count = 0;
   size_t unchanged_count = 0;
   for (const auto& [object, contents] : dump_filesystem()) {
     if (!is_in_filesystem(object)) continue;
     const auto prior = damaged_contents_.find(object);
-    const bool is_changed = prior == damaged_contents_.end() || !(prior->second == contents);
-    const bool is_compared = replicated_.requests.contains({object.pool, object.name});
-    if (object.pool != parameters_.metadata_pool) {
-      EXPECT_EQ(is_compared, prior == damaged_contents_.end()) << object.name;
-    } else if (is_changed || object.name.starts_with("1000")) {
-      EXPECT_EQ(is_compared, is_changed) << object.name;
-      ++(is_changed ? changed_count : unchanged_count);
-    }
+    const bool is_created = prior == damaged_contents_.end();
+    EXPECT_EQ(replicated_.requests.contains({object.pool, object.name}), is_created) << object.name;
+    created_count += is_created ? 1 : 0;
+    if (object.pool != parameters_.metadata_pool || is_created) continue;
+    EXPECT_THAT(replicated_.digested_copies[object.name], ::testing::ElementsAre(0, 1, 2)) << object.name;
+    unchanged_count += prior->second == contents ? 1 : 0;
   }
-  EXPECT_GT(changed_count, 0);
+  EXPECT_GT(created_count, 0);
   EXPECT_GT(unchanged_count, 0);
 }
 
@@ -132,20 +132,19 @@ TEST_F(ReplicaComparisonTest, ComparesEachLostObjectOfALog) {
       {.object = {pool, "", "500.00000000"}, .replace_data = cephfs::encode_journal_header(header)});
   store_.write_object({.object = {pool, "", "500.00000064"}});
   plan_job();
-  EXPECT_THAT(replicated_.requests, Contains(Pair(pool, "500.00000000")));
+  EXPECT_EQ(replicated_.digested_copies["500.00000000"].size(), 3);
+  EXPECT_EQ(replicated_.digested_copies["500.00000064"].size(), 3);
   EXPECT_THAT(replicated_.requests, Contains(Pair(pool, "500.00000065")));
 
   header.write_position = 200 * cephfs::kJournalObjectSize;
   store_.write_object(
       {.object = {pool, "", "500.00000000"}, .replace_data = cephfs::encode_journal_header(header)});
   plan_job();
-  for (uint64_t index = 100; index < 200; ++index)
+  for (uint64_t index = 101; index < 200; ++index)
     EXPECT_THAT(replicated_.requests, Contains(Pair(pool, cephfs::format_object_name(0x500, index))));
 }
 
-TEST_F(ReplicaComparisonTest, SeveralHostsCompareOnlyTheObjectsWithoutEqualDigestsFromAllOsds) {
-  if (!are_shortcuts_enabled()) GTEST_SKIP() << "the digests are a shortcut";
-  replicated_.hosts = {"a", "b", "c"};
+TEST_F(ReplicaComparisonTest, ComparesOnlyTheStoredObjectsWithoutEqualDigestsFromAllOsds) {
   replicated_.last_digests = {{"mds_snaptable", store::CopyDigest{2, 8}},
                               {"mds0_inotable", store::CopyDigest{1, 7}},
                               {"mds0_sessionmap", std::nullopt}};
@@ -153,12 +152,20 @@ TEST_F(ReplicaComparisonTest, SeveralHostsCompareOnlyTheObjectsWithoutEqualDiges
   const job::RecoveryJob job = plan_job();
   std::vector<std::string> names;
   for (const auto& object : replicated_.requests) {
-    if (object.first == parameters_.metadata_pool) names.push_back(object.second);
+    if (damaged_contents_.contains({object.first, "", object.second})) names.push_back(object.second);
   }
   EXPECT_THAT(names, ::testing::UnorderedElementsAre("mds_snaptable", "mds0_inotable", "mds0_sessionmap"));
 
   replicated_.results["mds0_sessionmap"] = {"1.0", "osd.0 has no copy, osd.2 has version 7"};
   expect_error(ExitCode::kRefused, "osd.0 has no copy", [&] { run_request(job, RequestKind::kRecover); });
+}
+
+TEST_F(ReplicaComparisonTest, DifferentDigestRefusesAlsoIfItsOsdHasSinceFailed) {
+  replicated_.last_digests["mds_snaptable"] = {2, uint64_t{0xbad} << 32};
+  replicated_.results["mds_snaptable"] = {.pg_id = "1.0", .is_undersized = true};
+  expect_error(ExitCode::kRefused, "osd.2 has digest 00000bad", [&] { plan_job(); });
+  replicated_.last_digests.clear();
+  EXPECT_TRUE(plan_job().read_plan_summary());
 }
 
 TEST_F(ReplicaComparisonTest, DifferenceLeavesNoPlanAndRefusesUntilARestart) {

@@ -1,0 +1,40 @@
+# Digesting every metadata copy on its own host
+
+## The problem
+
+The [comparison of the copies](bad-primary-copies.md) read each changed object from every OSD through librados, after the planner. That took 28.6 s of 148 s on 64 real one-core hosts, and
+52 s of 332 s on 496, where it was also most of the tail. It [missed](bug-unchanged-bad-copy.md) a bad copy that the plan does not change, and it [aborted](bug-damaged-replica-table.md) a replica with a damaged table.
+
+| Method | CPU for each changed dirfrag and copy (a prototype on Ceph 16, 800,000 objects) |
+|---|---|
+| librados | 0.44 ms, of which the OSD has 0.31 |
+| **The devices, all objects** | 0.030 ms |
+| The devices, seeking to the changed objects | 0.028 ms, but it needs the plan, and reads as many bytes |
+
+## The design
+
+A branch runs beside the scan and the planner, with a task for each copy of each metadata PG.
+
+1. `digest_replica_pgs` sums the digests of a copy's objects, from the devices. A PG needs nothing more if as many OSDs as the pool's size have the same sum.
+2. `digest_replica_pgs.retry` has the copies that gave no sum, because a probe timed out or an agent was late.
+3. `digest_replica_objects` writes each object's digest for the remaining PGs, from the devices or else through librados. Both give the same value, so a dead agent's copy is read once, while the planner runs.
+4. After the plan, `compare_replicas` reads all copies only of the objects without equal digests, and of the absent objects that the plan creates in those PGs.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where the primary's digest is made | In the same stage, at a second read of its devices | In the scan: that saves one read, but needs the digest in three scan paths, and the scan reads neither tables nor all xattrs |
+| When the branch starts | Once the scan has its threads, so that it fills the scan's tail | Before the scan, which it would delay. After it, when the readers may have ended, and an agent has had more time to die |
+| What a healthy run stores | One sum for each batch, which the coordinator reads | Each object's digest: a shuffle of 19 million records at full size |
+| What confirms a difference | librados, since a mount may write between two digests. Both copies have just passed their checksums | Equal PG versions: the job's state may be in the metadata pool |
+| The data pools | Not digested | It would triple a scan of 3 replicas |
+
+The two rounds of write probes that make replicas serve reads are omitted if any worker has device access. The comparison still sends them to a PG whose replica refuses a read.
+
+## The proof for a replica
+
+The [marker in the PG log](device-scan.md#proving-that-a-copy-is-current) shows that any copy is current. A backfilled copy keeps a low `last_user_version` until the next write, so the scan's test for equality
+rejected a backfilled replica, and all replicas of a backfilled primary. It now accepts a lower version, and a higher one if only probes follow the marker.
+
+## What failed
+
+A difference whose OSD had failed before librados could confirm it was first stored like any other. That refused every successor until the OSD was replaced, although a new scan of the other copies is the remedy. It now refuses only its own job.
