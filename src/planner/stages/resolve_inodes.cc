@@ -52,10 +52,15 @@ void separate_whiteouts(InodeEvidence& evidence) {
   std::erase_if(evidence.data_objects, is_whiteout);
 }
 
-// An estimate, from the dirfrags or from the inode, since either may be lost.
-int64_t count_subtree_directories(const Resolution& resolution) {
-  return std::max(rules::sum_stored_usage(resolution).directories,
-                  resolution.summary ? evidence::get_summary_usage(*resolution.summary).directories : 0);
+// Estimates the inodes below a directory that has subdirectories, and returns 0 for any other inode. The
+// dirfrags or the attributes may be lost, so both count.
+int64_t estimate_subtree_size(const Resolution& resolution) {
+  if (!resolution.is_directory()) return 0;
+  const auto get_size = [](const evidence::Usage& usage) {
+    return usage.directories > 1 ? std::max(usage.files, usage.directories) : 0;
+  };
+  return std::max(get_size(rules::sum_stored_usage(resolution)),
+                  resolution.summary ? get_size(evidence::get_summary_usage(*resolution.summary)) : 0);
 }
 
 // The keys, descending, of the directories that must be resolved even if no evidence names them.
@@ -317,7 +322,7 @@ class InodeResolver {
       emitter_.emit_row(resolution.inode, row);
     }
     if (const int64_t min_size = emitter_.get_parameters().min_upper_subtree_size;
-        min_size != 0 && count_subtree_directories(resolution) >= min_size)
+        min_size != 0 && estimate_subtree_size(resolution) >= min_size)
       emitter_.emit_record(kUpperRowsDataset, resolution.inode, row);
     if (absl::c_any_of(resolution.directory.fragments, [&](const evidence::FragmentSummary& fragment) {
           return !row.accepts_entries() || row.is_deleted ||
