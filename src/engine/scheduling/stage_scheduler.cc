@@ -205,7 +205,7 @@ void StageScheduler::handle_failure(const RunningAttempt& attempt, const Failure
       fmt::format("{} on {}: {}", describe_task(task_index), worker.info.host, failure.message);
   if (task_errors_.insert_or_assign(task_index, reason).second) spdlog::warn("retrying {}", reason);
   queue_.mark_failed(task_index);
-  if (failure.kind == FailureKind::kTransient) worker.health.record_timeout(now);
+  if (failure.kind == FailureKind::kTransient) worker.health.record_timeout(attempt.start_time, now);
   worker.retry_time = now + kRetryDelay;
 }
 

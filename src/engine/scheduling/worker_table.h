@@ -29,11 +29,19 @@ class WorkerHealth {
   bool is_stalled() const { return stall_expiry_time_ != Duration(); }
   const std::string& get_error() const { return error_; }
 
-  void record_timeout(Duration now) { timeout_expiry_time_ = now + kSuspectDuration; }
+  // The first timeout after a commit is probably that of a dead OSD, so only the retry goes to another
+  // worker. Concurrent attempts count once.
+  void record_timeout(Duration attempt_start_time, Duration now) {
+    if (timeout_time_ && attempt_start_time < *timeout_time_) return;
+    timeout_time_ = now;
+    timeout_expiry_time_ =
+        now + (std::exchange(has_recent_commit_, false) ? kBriefSuspectDuration : kSuspectDuration);
+  }
   void record_stall(Duration now) { stall_expiry_time_ = now + kSuspectDuration; }
   void clear_stall() { stall_expiry_time_ = {}; }
   void record_commit() {
     timeout_expiry_time_ = stall_expiry_time_ = {};
+    has_recent_commit_ = true;
     if (!is_usable()) return;
     is_proven_ = true;
     own_failure_count_ = 0;
@@ -52,7 +60,10 @@ class WorkerHealth {
  private:
   static constexpr int kMaxOwnFailureCount = 3;
   static constexpr Duration kSuspectDuration = std::chrono::seconds(60);
+  static constexpr Duration kBriefSuspectDuration = std::chrono::seconds(1);
 
+  std::optional<Duration> timeout_time_;
+  bool has_recent_commit_ = false;  // Since timeout_time_.
   Duration timeout_expiry_time_{};
   Duration stall_expiry_time_{};
   int open_failure_count_ = 0;

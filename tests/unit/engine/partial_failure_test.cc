@@ -77,6 +77,28 @@ TEST_F(PartialFailureTest, AgentGetsTasksAgainOnceItsStalledAttemptHasReturned) 
   EXPECT_THAT(next_task_time, testing::Optional(testing::Lt(seconds(13))));
 }
 
+class AgentTimeoutTest : public PartialFailureTest {
+ protected:
+  // Returns how many tasks agent 0 starts, if `timeout_count` in a row time out after its first.
+  int count_started_tasks(int timeout_count) {
+    set_stages(100, 2);
+    int task_count = 0;
+    before_agent_task_ = [&](uint64_t agent_index, TaskContext&) {
+      if (agent_index == 0 && ++task_count > 1 && task_count <= 1 + timeout_count)
+        throw store::StoreError("the OSD did not answer", ETIMEDOUT);
+    };
+    run_script([&] {
+      start_agents(2);
+      EXPECT_EQ(wait_for_command(start_command()).outcome, "complete");
+    });
+    return task_count;
+  }
+};
+
+TEST_F(AgentTimeoutTest, AgentKeepsWorkingAfterOneTimeout) { EXPECT_GT(count_started_tasks(1), 50); }
+
+TEST_F(AgentTimeoutTest, AgentIsAvoidedAfterTwoTimeoutsInARow) { EXPECT_EQ(count_started_tasks(2), 3); }
+
 TEST_F(PartialFailureTest, AnyNumberOfBrokenAgentsCannotFailATask) {
   set_stages(3, 8);
   before_agent_task_ = [](uint64_t, TaskContext&) { throw store::StoreError("no capability", EPERM); };
