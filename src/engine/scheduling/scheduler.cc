@@ -11,11 +11,16 @@ constexpr Duration kBalanceInterval = std::chrono::milliseconds(50);
 // Balancing and starting attempts visit all attempts. With more than these, both are done less often.
 constexpr int64_t kAttemptsPerBalanceInterval = 4096;
 // The branches of a driver that replays its stages reach their running ones within this time of each other.
-constexpr Duration kAdoptionTimeout = std::chrono::milliseconds(500);
+// Some must first map the PGs of a pool.
+constexpr Duration kAdoptionTimeout = std::chrono::seconds(5);
 // Once only a few workers are busy, a stage waits for the slowest, so those are probed early.
 constexpr Duration kProbeDelay = std::chrono::milliseconds(1200);
 constexpr size_t kMinProbedWorkerCount = 4;
 constexpr size_t kWorkersPerProbedWorker = 8;
+// Most stages on the grid are shorter than the detection of a dead worker, and any host can run their tasks.
+// So their last workers are pinged. See journal/fault-costs.md.
+constexpr Duration kPingDelay = std::chrono::milliseconds(300);
+constexpr size_t kWorkersPerPingedWorker = 32;
 // The inputs of tasks list their runs, and stay in the coordinator's memory until they are acknowledged.
 constexpr uint64_t kMaxUnacknowledgedBytes = 32 << 20;
 
@@ -66,6 +71,7 @@ void Scheduler::run_round() {
     next_balance_time_ = now + kBalanceInterval * (1 + attempt_count / kAttemptsPerBalanceInterval);
     balance_attempts(stages, now);
     probe_silent_workers(now);
+    ping_last_workers(now);
   }
   send_assignments();
 }
@@ -77,6 +83,7 @@ void Scheduler::handle_report(Report& report, Duration now) {
   worker.blocked_thread_count = report.blocked_thread_count;
   worker.acknowledged_sequence = report.assignment_sequence;
   worker.report_time = now;
+  worker.ping_time.reset();
   // Its stalled attempts have returned, so they were only slow.
   if (report.attempts.empty() && report.blocked_thread_count == 0) worker.health.clear_stall();
   worker.inherited_attempts.clear();
@@ -108,7 +115,7 @@ void Scheduler::require_usable_worker() {
 
 void Scheduler::probe_silent_workers(Duration now) {
   const auto is_busy = [](const auto& entry) {
-    return entry.second.is_live && !entry.second.attempts.empty();
+    return entry.second.is_live && (!entry.second.attempts.empty() || entry.second.ping_time);
   };
   const size_t busy_count = absl::c_count_if(table_.workers, is_busy);
   // A stored heartbeat takes up to one poll to arrive.
@@ -120,6 +127,27 @@ void Scheduler::probe_silent_workers(Duration now) {
     if (is_busy(entry) && id != own_worker_id_ &&
         now - std::max(worker.report_time, worker.busy_since) >= delay)
       channel_.probe_worker(id);
+  }
+}
+
+void Scheduler::ping_last_workers(Duration now) {
+  std::vector<WorkerState*> last_workers;
+  for (auto& [id, worker] : table_.workers) {
+    const auto uses_grid = [](const auto& attempt) { return attempt.second->uses_grid(); };
+    if (!worker.is_live || absl::c_none_of(worker.attempts, uses_grid)) continue;
+    if (worker.has_missed_ping(now)) {
+      for (const auto& attempt : worker.attempts) {
+        if (uses_grid(attempt)) attempt.second->stall_attempt(attempt.first);
+      }
+    } else if (id != own_worker_id_) {
+      last_workers.push_back(&worker);
+    }
+  }
+  if (last_workers.size() > 1 + table_.workers.size() / kWorkersPerPingedWorker) return;
+  for (WorkerState* worker : last_workers) {
+    if (worker->ping_time || now - std::max(worker->report_time, worker->busy_since) < kPingDelay) continue;
+    worker->ping_time = now;
+    channel_.ping_worker(worker->info.id);
   }
 }
 
@@ -168,7 +196,7 @@ std::vector<WorkerState*> Scheduler::list_idle_threads(WorkerId preferred_worker
   std::vector<std::pair<size_t, WorkerState*>> threads;  // The load that each thread would add to.
   for (auto& [id, worker] : table_.workers) {
     const bool is_preferred = id == preferred_worker;
-    if (!worker.is_usable() || now < worker.retry_time ||
+    if (!worker.is_usable() || now < worker.retry_time || worker.has_missed_ping(now) ||
         (has_working_worker && worker.health.is_suspect(now)) ||
         (has_agent && !worker.info.is_agent && !is_preferred))
       continue;

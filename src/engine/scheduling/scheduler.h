@@ -30,6 +30,7 @@ class Scheduler {
   void expire_inherited_attempts();
   void require_usable_worker();
   void probe_silent_workers(Duration now);
+  void ping_last_workers(Duration now);
   std::vector<StageScheduler*> list_stages_by_priority();
   bool has_working_agent(Duration now) const;
   void update_device_hosts(Duration now);

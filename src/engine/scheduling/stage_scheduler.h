@@ -52,6 +52,7 @@ class StageScheduler {
   size_t count_attempts() const { return attempts_.size(); }
   WorkerId get_preferred_worker() const { return launch_.preferred_worker; }
   bool reads_devices() const { return !launch_.osds.by_task.empty(); }
+  bool uses_grid() const { return stage_.definition.uses_grid; }
   bool has_queued_tasks() const { return !queue_.is_empty(); }
   // How many more threads the stage needs to run all of its remaining tasks at once.
   size_t count_waiting_tasks() const;
@@ -67,6 +68,8 @@ class StageScheduler {
   void start_retries(std::vector<WorkerState*> idle_threads, Duration now);
   // Ends the stage with an error if a task has failed. Call it when no worker is left to retry it.
   void abandon_retries();
+  // Queues the attempt's task ranges again.
+  void stall_attempt(AttemptId id);
   void copy_stalled_attempts(size_t idle_thread_count, Duration now);
   void start_attempts(std::vector<WorkerState*> idle_threads, Duration now);
   // Asks up to `thread_count` attempts to commit and end, so that their remaining keys are redistributed.
@@ -119,7 +122,6 @@ class StageScheduler {
   void handle_failure(const RunningAttempt& attempt, const Failure& failure, Duration now);
   void accept_commit(AttemptId id, Commit commit);
   void cancel_overlapping_attempts(AttemptId id);
-  void stall_attempt(AttemptId id);
   void release_task(uint32_t task_index, AttemptId id);
   void remove_attempt(AttemptId id);
 

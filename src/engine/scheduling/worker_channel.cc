@@ -290,6 +290,11 @@ uint64_t WorkerChannel::queue_assignment(WorkerId worker_id, Assignment assignme
   return sender_.queue_assignment(worker_id, std::move(assignment), std::move(descriptors), is_urgent);
 }
 
+void WorkerChannel::ping_worker(WorkerId worker_id) {
+  const std::lock_guard lock(mutex_);
+  sender_.probe_worker(worker_id);
+}
+
 void WorkerChannel::probe_worker(WorkerId worker_id) {
   const std::lock_guard lock(mutex_);
   Peer& peer = peers_[worker_id];

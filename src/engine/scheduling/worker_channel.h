@@ -41,7 +41,9 @@ class WorkerChannel {
   // for others.
   uint64_t queue_assignment(WorkerId worker_id, Assignment assignment, InlineDescriptors descriptors,
                             bool is_urgent);
-  // Asks the worker for a report. Without one, it times out sooner than by its heartbeats.
+  // Asks the worker for a report.
+  void ping_worker(WorkerId worker_id);
+  // The same, but without a report it times out sooner than by its heartbeats.
   void probe_worker(WorkerId worker_id);
   // Sends the messages that are due. Call it several times per second.
   void send_messages();

@@ -1,6 +1,7 @@
 // What the schedulers of concurrent stages share about the workers.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -14,6 +15,8 @@ class StageScheduler;
 
 // An attempt without progress for this long probably waits for a monitor or a device that does not answer.
 constexpr Duration kHungAttemptTimeout = std::chrono::seconds(30);
+// A worker that does not answer a ping within this time gets no attempt, and its own may be copied.
+constexpr Duration kPingTimeout = std::chrono::milliseconds(400);
 
 // A worker on which a task fails gets no other until another host has shown whether the task is the cause.
 // One whose attempts time out or stall is suspect: it may be cut off from the monitors, so others are
@@ -84,17 +87,20 @@ struct WorkerState {
   uint64_t task_input_bytes = 0;
   Duration assignment_time{};
   Duration report_time{};
-  Duration progress_time{};  // The latest of any of its attempts.
-  Duration busy_since{};     // When it last got an attempt while it had none.
-  Duration retry_time{};     // After a transient failure, the worker gets no attempt until then.
+  std::optional<Duration> ping_time;  // Since its last report.
+  Duration progress_time{};           // The latest of any of its attempts.
+  Duration busy_since{};              // When it last got an attempt while it had none.
+  Duration retry_time{};              // After a transient failure, the worker gets no attempt until then.
   std::map<AttemptId, StageScheduler*> attempts;
   // Attempts of an earlier coordinator that await adoption, and those that have been adopted or cancelled.
   std::map<AttemptId, AttemptReport> inherited_attempts;
   std::set<AttemptId> settled_attempts;
 
   bool is_usable() const { return is_live && health.is_usable(); }
+  bool has_missed_ping(Duration now) const { return ping_time && now - *ping_time >= kPingTimeout; }
   size_t count_busy_threads() const {
-    return attempts.size() + inherited_attempts.size() + blocked_thread_count;
+    const auto is_running = [](const auto& entry) { return !entry.second.is_finished; };
+    return attempts.size() + std::ranges::count_if(inherited_attempts, is_running) + blocked_thread_count;
   }
 };
 

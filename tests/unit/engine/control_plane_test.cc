@@ -157,6 +157,40 @@ TEST_F(ControlPlaneTest, KilledAgentsAmongAThousandCostSeconds) {
   });
 }
 
+TEST_F(ControlPlaneTest, ShortStagesOnTheGridDoNotWaitUntilADeadAgentTimesOut) {
+  constexpr uint64_t kKeyCount = 4000;
+  program_.functions["write"] = [](TaskContext& context) {
+    for (uint64_t key = 0; key < kKeyCount; ++key) context.get_output("keys").append_payload(key, "");
+  };
+  program_.functions["read"] = [this](TaskContext& context) {
+    simulator_.sleep_for(kStepDuration);
+    for (auto cursor = context.open_cursor("keys", context.get_range()); cursor->is_valid();
+         cursor->advance())
+      context.add_counter("keys", 1);
+  };
+  program_.driver = [this](Coordinator& coordinator, std::string_view) {
+    coordinator.run_stage({.name = "write", .tasks = {{}}});
+    uint64_t key_count = 0;
+    for (uint64_t index = 0; index < 6; ++index) {
+      const StageSpec stage{.name = fmt::format("read{}", index),
+                            .function = "read",
+                            .inputs = {"keys"},
+                            .record_cost_us = 10'000};
+      key_count += coordinator.run_stage(stage).counters["keys"];
+      stage_end_times_.emplace(index, simulator_.get_time());
+    }
+    return std::to_string(key_count);
+  };
+  expected_outcome_ = std::to_string(6 * kKeyCount);
+  run_script([&] {
+    const auto agents = start_agents(16);
+    start_command();
+    wait_for_first_stage();
+    agents[5]->crash_node();
+    EXPECT_LT(wait_for_stages(), milliseconds(2500));
+  });
+}
+
 TEST_F(ControlPlaneTest, CopiesAmongAThousandAgentsStartWithinSeconds) {
   set_stages(2, 1000, 1);
   prefers_hosts_ = false;
@@ -212,6 +246,29 @@ TEST_F(ControlPlaneTest, SuccessorAdoptsTheRunningAttemptsOfAThousandAgents) {
     // Clocks run at 0.8 to 1.25 times the true rate, and steps at the true one.
     EXPECT_LE(step_count_, 1000 * 140);
     EXPECT_LT(stage_end_times_[1] - stage_end_times_[0], seconds(21));
+  });
+}
+
+TEST_F(ControlPlaneTest, SuccessorAdoptsTheAttemptsOfABranchThatReachesItsStageLate) {
+  const auto run_work = [](Coordinator& coordinator, std::string name, size_t task_count) {
+    coordinator.run_stage({.name = std::move(name),
+                           .function = "work",
+                           .tasks = std::vector(task_count, TaskSpec{.range = {0, 119}})});
+  };
+  program_.driver = [&](Coordinator& coordinator, std::string_view) {
+    const auto branch = coordinator.start_branch([&](Coordinator& runner) { run_work(runner, "early", 1); });
+    simulator_.sleep_for(seconds(2));
+    run_work(coordinator, "late", 7);
+    branch->join();
+    return "";
+  };
+  run_script([&] {
+    start_agents(8);
+    lab::SimulatedNode* command = start_command().node;
+    wait_until([&] { return step_count_ >= 100; });
+    command->crash_node();
+    wait_for_stages();
+    EXPECT_EQ(step_count_, 8 * 120);
   });
 }
 
