@@ -60,7 +60,7 @@ class SubtreeTracker {
 std::optional<cephfs::Time> find_last_authority_time(const LogReader& journal) {
   SubtreeTracker subtrees;
   cephfs::Time last_stamp;
-  journal.read_events([&](cephfs::ByteRange, const cephfs::JournalEvent& event) {
+  journal.read_outline([&](cephfs::ByteRange, const cephfs::JournalEvent& event) {
     last_stamp = std::max(last_stamp, find_event_stamp(event).value_or(cephfs::Time{}));
     subtrees.apply_event(event);
   });
@@ -74,7 +74,7 @@ cephfs::Time find_sole_service_time(const LogReader& first_rank_journal) {
   bool is_first_entry = true;
   cephfs::Time whole_tree_time;
   cephfs::Time service_time;
-  first_rank_journal.read_events([&](cephfs::ByteRange, const cephfs::JournalEvent& event) {
+  first_rank_journal.read_outline([&](cephfs::ByteRange, const cephfs::JournalEvent& event) {
     if (const auto* map = std::get_if<cephfs::SubtreeMapEvent>(&event.body)) {
       const bool has_bounds = absl::c_any_of(
           map->subtrees, [](const auto& entry) { return absl::c_any_of(entry.second, is_tree_subtree); });

@@ -8,6 +8,7 @@
 #include "base/shortcuts.h"
 #include "cephfs/client_metadata.h"
 #include "cephfs/journal.h"
+#include "scan/pool_comparison.h"
 #include "scan/pool_walker.h"
 #include "scan/stream_reader.h"
 #include "store/omap_paging.h"
@@ -17,32 +18,25 @@ namespace {
 
 constexpr char kPhase[] = "fence";
 constexpr char kFindStage[] = "find_clients";
-constexpr char kListStage[] = "list_journal_objects";
-constexpr char kFindListedStage[] = "find_clients_in_listed_objects";
-constexpr char kSliceFunction[] = "find_clients_in_slice";
+constexpr char kSliceStage[] = "find_clients_slices";  // Also the dataset of its JournalSlice records.
+constexpr char kListFunction[] = "find_clients_by_listing";
 constexpr char kClientsDataset[] = "recorded_clients";  // Key: a global id. An address, or empty.
 // Key: a journal's inode. An object index.
 constexpr Dataset<uint64_t> kJournalObjectsDataset{"journal_objects"};
 constexpr Dataset<store::ClientInstance> kClientNamesDataset{"client_names"};  // Key: a global id.
-// After the name of a stage, it names the dataset of its JournalSlice records, and their stage.
-constexpr char kSlicesSuffix[] = "_slices";
 
 // A journal ends before this many consecutive absent objects.
 constexpr uint64_t kProbeCount = 64;
 // A header that covers more objects is taken as corrupt.
 constexpr uint64_t kMaxJournalObjectCount = 1 << 18;
-constexpr size_t kObjectsPerSlice = 4;
-constexpr size_t kMinOverlapBytes = 16 << 10;
+constexpr uint64_t kMaxBlocksPerProbe = 16;  // Of kProbeCount objects each.
+// The objects of a longer journal are read by tasks of their own, on the hosts that store them.
+constexpr size_t kMaxUndividedObjectCount = 4;
 // A client chooses its metadata, and the job stores the names of all clients in one value.
 constexpr size_t kMaxNameLength = 255;
 
-using ObjectIndexes = std::set<uint64_t>;
-
-struct SurveyParameters {
-  store::PoolId pool = -1;
-  std::string slice_dataset;
-  NSREBUILD_FIELDS(pool, slice_dataset)
-};
+// The journals to read, by rank.
+using RankStreams = std::map<cephfs::Rank, std::vector<LogStream>>;
 
 // The entries that start in some consecutive objects of a journal.
 struct JournalSlice {
@@ -50,8 +44,8 @@ struct JournalSlice {
   cephfs::InodeNumber inode = 0;
   uint64_t object_size = 0;
   std::vector<uint64_t> indexes;
-  bool is_last = true;
-  NSREBUILD_FIELDS(rank, inode, object_size, indexes, is_last)
+  bool unused_flag = false;  // Release 0.4.0 stored it.
+  NSREBUILD_FIELDS(rank, inode, object_size, indexes, unused_flag)
 };
 
 std::array<cephfs::InodeNumber, 2> list_journal_inodes(cephfs::Rank rank) {
@@ -72,78 +66,71 @@ bool try_decoding(const std::function<void()>& decode) {
   }
 }
 
+store::ReadRequest make_header_request(store::PoolId pool, cephfs::InodeNumber inode) {
+  return {LogStream{pool, inode}.get_object(0), store::ByteRange{}};
+}
+
+std::optional<cephfs::JournalHeader> decode_header(const store::ReadResult& result) {
+  cephfs::JournalHeader header;
+  if (!try_decoding([&] { header = cephfs::decode_journal_header(result.data); })) return std::nullopt;
+  const uint64_t object_count = (header.write_position - header.trimmed_position) / header.layout.object_size;
+  if (header.write_position > INT64_MAX || object_count > kMaxJournalObjectCount) return std::nullopt;
+  return header;
+}
+
+// The header is saved lazily, and a reset leaves the old stream just below the new one.
+std::vector<uint64_t> probe_journal(store::ObjectReader& reader, const LogStream& stream,
+                                    const cephfs::JournalHeader& header) {
+  std::set<uint64_t> indexes;
+  // Returns whether the last of the blocks has an object.
+  const auto probe_blocks = [&](uint64_t first_block, uint64_t last_block) {
+    std::vector<store::ReadRequest> requests;
+    for (uint64_t index = first_block * kProbeCount; index < (last_block + 1) * kProbeCount; ++index)
+      requests.push_back({stream.get_object(index)});
+    bool has_object = false;
+    for (uint64_t index = first_block * kProbeCount;
+         const store::ReadResult& result : reader.read_batch(requests)) {
+      if (result.exists) has_object = *indexes.insert(index).first / kProbeCount == last_block;
+      ++index;
+    }
+    return has_object;
+  };
+  const uint64_t block_size = stream.object_size * kProbeCount;
+  const uint64_t end_block = header.write_position / block_size + 1;
+  for (uint64_t block = header.trimmed_position / block_size;; ++block) {
+    const uint64_t first_block = block;
+    block = std::clamp(end_block, first_block, first_block + kMaxBlocksPerProbe - 1);
+    if (!probe_blocks(first_block, block) && block >= end_block) break;
+  }
+  for (uint64_t block = header.trimmed_position / block_size;
+       block > 0 && probe_blocks(block - 1, block - 1);)
+    --block;
+  return {indexes.upper_bound(0), indexes.end()};
+}
+
 class RankSurvey {
  public:
-  RankSurvey(engine::TaskContext& context, cephfs::Rank rank)
-      : context_(context),
-        parameters_(deserialize<SurveyParameters>(context.get_stage_parameters())),
-        rank_(rank) {}
+  RankSurvey(engine::TaskContext& context, cephfs::Rank rank) : context_(context), rank_(rank) {}
 
-  void read_located_objects() {
-    read_session_map();
+  void read_located_objects(store::PoolId pool) {
+    read_session_map(pool);
     bool has_header = false;
     for (const cephfs::InodeNumber inode : list_journal_inodes(rank_)) {
-      const std::optional<cephfs::JournalHeader> header = read_header(inode);
-      if (header) read_journal(inode, header->layout.object_size, probe_journal(inode, *header), header);
+      const auto header = decode_header(context_.get_store().read_object(make_header_request(pool, inode)));
+      if (header) read_journal({pool, inode, header->layout.object_size}, *header);
       has_header |= header.has_value();
     }
     if (!has_header) context_.add_counter(format_listing_counter(rank_), 1);
   }
 
-  void read_listed_objects() {
-    for (const cephfs::InodeNumber inode : list_journal_inodes(rank_)) {
-      const std::optional<cephfs::JournalHeader> header = read_header(inode);
-      const uint64_t object_size = header ? header->layout.object_size : cephfs::kJournalObjectSize;
-      ObjectIndexes indexes;
-      for (auto cursor = context_.open_cursor(kJournalObjectsDataset, {inode, inode}); cursor->is_valid();
-           cursor->advance()) {
-        const auto index = cursor->get_record();
-        if (index != 0 && index < UINT64_MAX / object_size / 2) indexes.insert(index);
-      }
-      read_journal(inode, object_size, indexes, std::nullopt);
-    }
-  }
-
-  // Only the resilient format can be parsed from any position.
-  void read_slice(const JournalSlice& slice, uint64_t begin_position, uint8_t stream_format) {
-    const auto read_stream =
-        make_stream_reader(context_.get_store(), parameters_.pool, slice.inode, slice.object_size);
-    cephfs::JournalParser parser(
-        begin_position,
-        [&](uint64_t position, std::string_view payload) {
-          try_decoding([&] {
-            const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
-            // A reset without the old header starts a new stream in the first objects, far from the old one.
-            if (std::holds_alternative<cephfs::ResetJournalEvent>(event.body) &&
-                position / slice.object_size < kProbeCount)
-              context_.add_counter(format_listing_counter(rank_), 1);
-            add_event(event);
-          });
-        },
-        stream_format, read_stream);
-    parse_stream_objects(context_.get_store(), parameters_.pool, slice.inode, slice.object_size,
-                         slice.indexes, context_.get_memory_budget(), parser);
-    // The last entry can end in any later object.
-    const uint64_t end_position = (slice.indexes.back() + 1) * slice.object_size;
-    for (uint64_t position = end_position; !slice.is_last && parser.get_pending_position() < end_position;) {
-      const std::string bytes = read_stream(
-          position,
-          std::clamp<uint64_t>(position - end_position, kMinOverlapBytes, cephfs::kJournalObjectSize));
-      if (bytes.empty()) break;
-      parser.add_chunk(position, bytes);
-      position += bytes.size();
-    }
-    parser.finish(0);
+  void read_object(const LogStream& stream, uint64_t index) {
+    parse_object_entries(context_, stream, index, make_entry_handler(stream));
   }
 
  private:
-  store::ObjectId get_object(cephfs::InodeNumber inode, uint64_t index) const {
-    return {parameters_.pool, "", cephfs::format_object_name(inode, index)};
-  }
-
-  void read_session_map() {
+  void read_session_map(store::PoolId pool) {
     constexpr std::string_view kKeyPrefix = "client.";
-    const store::ObjectId object{parameters_.pool, "", cephfs::format_session_map_object_name(rank_)};
+    const store::ObjectId object{pool, "", cephfs::format_session_map_object_name(rank_)};
     store::for_each_omap_entry(
         context_.get_store(), object, "", [&](const std::string& key, const std::string& value) {
           uint64_t id = 0;
@@ -153,59 +140,38 @@ class RankSurvey {
         });
   }
 
-  std::optional<cephfs::JournalHeader> read_header(cephfs::InodeNumber inode) const {
-    const std::string data =
-        context_.get_store().read_object({get_object(inode, 0), store::ByteRange{}}).data;
-    cephfs::JournalHeader header;
-    if (!try_decoding([&] { header = cephfs::decode_journal_header(data); })) return std::nullopt;
-    const uint64_t object_count =
-        (header.write_position - header.trimmed_position) / header.layout.object_size;
-    if (header.write_position > INT64_MAX || object_count > kMaxJournalObjectCount) return std::nullopt;
-    return header;
-  }
-
-  // The header is saved lazily, and a reset leaves the old stream just below the new one.
-  ObjectIndexes probe_journal(cephfs::InodeNumber inode, const cephfs::JournalHeader& header) const {
-    ObjectIndexes indexes;
-    const auto probe_objects = [&](uint64_t block) {
-      std::vector<store::ReadRequest> requests;
-      for (uint64_t offset = 0; offset < kProbeCount; ++offset)
-        requests.push_back({get_object(inode, block * kProbeCount + offset)});
-      const std::vector<store::ReadResult> results = context_.get_store().read_batch(requests);
-      const size_t previous_count = indexes.size();
-      for (uint64_t offset = 0; offset < kProbeCount; ++offset) {
-        if (results[offset].exists) indexes.insert(block * kProbeCount + offset);
-      }
-      return indexes.size() > previous_count;
-    };
-    const uint64_t block_size = header.layout.object_size * kProbeCount;
-    uint64_t block = header.trimmed_position / block_size;
-    while (probe_objects(block) || block <= header.write_position / block_size) ++block;
-    block = header.trimmed_position / block_size;
-    while (block > 0 && probe_objects(block - 1)) --block;
-    indexes.erase(0);
-    return indexes;
-  }
-
-  // Reads the first slice, and leaves the others to tasks of their own.
-  void read_journal(cephfs::InodeNumber inode, uint64_t object_size, const ObjectIndexes& indexes,
-                    const std::optional<cephfs::JournalHeader>& header) {
+  void read_journal(const LogStream& stream, const cephfs::JournalHeader& header) {
+    std::vector<uint64_t> indexes = probe_journal(context_.get_store(), stream, header);
     // The legacy format has no sentinels, so it can be parsed only from the start of an entry.
-    const bool is_legacy = header && header->stream_format == cephfs::kLegacyStreamFormat;
-    std::vector<JournalSlice> slices;
-    for (const uint64_t index : indexes) {
-      if (is_legacy && index < header->expire_position / object_size) continue;
-      if (slices.empty() ||
-          (slices.back().indexes.size() == kObjectsPerSlice && !is_legacy && are_shortcuts_enabled()))
-        slices.push_back({rank_, inode, object_size, {}, false});
-      slices.back().indexes.push_back(index);
+    const bool is_legacy = header.stream_format == cephfs::kLegacyStreamFormat;
+    const uint64_t begin_position = is_legacy ? header.expire_position : 0;
+    std::erase_if(indexes, [&](uint64_t index) { return index < begin_position / stream.object_size; });
+    for (const uint64_t index : indexes)
+      context_.get_output(kJournalObjectsDataset).append_record(stream.inode, index);
+    if (!is_legacy && indexes.size() > kMaxUndividedObjectCount && are_shortcuts_enabled()) {
+      for (const uint64_t index : indexes)
+        context_.get_output(kSliceStage)
+            .append_record(rank_, JournalSlice{rank_, stream.inode, stream.object_size, {index}});
+      return;
     }
-    if (slices.empty()) return;
-    slices.back().is_last = true;
-    read_slice(slices.front(), is_legacy ? header->expire_position : *indexes.begin() * object_size,
-               is_legacy ? cephfs::kLegacyStreamFormat : cephfs::kResilientStreamFormat);
-    for (const JournalSlice& slice : std::span(slices).subspan(1))
-      context_.get_output(parameters_.slice_dataset).append_record(rank_, slice);
+    cephfs::JournalParser parser(begin_position, make_entry_handler(stream),
+                                 is_legacy ? cephfs::kLegacyStreamFormat : cephfs::kResilientStreamFormat,
+                                 make_stream_reader(context_.get_store(), stream));
+    parse_stream_objects(context_, stream, indexes, parser);
+    parser.finish(0);
+  }
+
+  cephfs::JournalParser::EntryHandler make_entry_handler(const LogStream& stream) {
+    return [this, object_size = stream.object_size](uint64_t position, std::string_view payload) {
+      try_decoding([&] {
+        const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+        // A reset without the old header starts a new stream in the first objects, far from the old one.
+        if (std::holds_alternative<cephfs::ResetJournalEvent>(event.body) &&
+            position / object_size < kProbeCount)
+          context_.add_counter(format_listing_counter(rank_), 1);
+        add_event(event);
+      });
+    };
   }
 
   // A closed session counts too: its client may have been evicted with dirty data.
@@ -260,93 +226,135 @@ class RankSurvey {
   }
 
   engine::TaskContext& context_;
-  SurveyParameters parameters_;
   cephfs::Rank rank_;
   RecordedClients records_;
 };
 
-void list_journal_objects(engine::TaskContext& context) {
+// Reads each journal object that it lists, since the task runs on the object's host.
+void run_listing_task(engine::TaskContext& context) {
   const store::HashRange range{static_cast<uint32_t>(context.get_range().first),
                                static_cast<uint32_t>(context.get_range().last)};
   const store::PoolId pool = deserialize<PoolTask>(context.get_task_parameters()).pool;
+  std::map<cephfs::InodeNumber, std::pair<RankSurvey, LogStream>> surveys;
+  for (const auto& [rank, streams] : deserialize<RankStreams>(context.get_stage_parameters())) {
+    for (const LogStream& stream : streams)
+      surveys.try_emplace(stream.inode, RankSurvey(context, rank), stream);
+  }
   context.get_store().list_objects(pool, range, [&](const store::ListPage& page) {
     for (const store::ObjectId& id : page.objects) {
       const ClassifiedObject object = classify_object(true, id.rados_namespace, id.name);
-      if (object.kind == ObjectKind::kLog)
-        context.get_output(kJournalObjectsDataset).append_record(object.id.inode, object.id.index);
+      const auto found = surveys.find(object.id.inode);
+      if (object.kind != ObjectKind::kLog || found == surveys.end()) continue;
+      auto& [survey, stream] = found->second;
+      if (!stream.can_hold_entries(object.id.index)) continue;
+      context.get_output(kJournalObjectsDataset).append_record(stream.inode, object.id.index);
+      survey.read_object(stream, object.id.index);
     }
     return page.next_position <= range.last && context.checkpoint(page.next_position);
   });
 }
 
-// Runs the stage `name` and that of its slices. Returns those of `ranks` whose journal may have further
-// objects.
-std::vector<cephfs::Rank> survey_ranks(engine::StageRunner& runner, const std::string& name,
-                                       store::PoolId pool, std::vector<cephfs::Rank> ranks) {
-  const SurveyParameters parameters{pool, name + kSlicesSuffix};
-  engine::StageSpec stage{.name = name,
-                          .function = name,
-                          .progress_label = kPhase,
-                          .parameters = serialize(parameters),
-                          .side_inputs = {kJournalObjectsDataset}};
-  for (const cephfs::Rank rank : ranks)
+void run_slice_task(engine::TaskContext& context) {
+  const auto slice = deserialize<JournalSlice>(context.get_task_parameters());
+  const LogStream stream{deserialize<store::PoolId>(context.get_stage_parameters()), slice.inode,
+                         slice.object_size};
+  RankSurvey survey(context, slice.rank);
+  for (const uint64_t index : slice.indexes) survey.read_object(stream, index);
+}
+
+// Returns the counters of both stages.
+std::map<std::string, uint64_t> survey_located_objects(engine::StageRunner& runner,
+                                                       const evidence::Settings& settings) {
+  engine::StageSpec stage{
+      .name = kFindStage, .progress_label = kPhase, .parameters = serialize(settings.metadata_pool)};
+  for (const cephfs::Rank rank : settings.ranks)
     stage.tasks.push_back({serialize(rank), {0, 0}, "", fmt::format("sessions of rank {}", rank)});
   std::map<std::string, uint64_t> counters = runner.run_stage(stage).counters;
 
-  stage = {.name = parameters.slice_dataset,
-           .function = kSliceFunction,
-           .progress_label = kPhase,
-           .parameters = stage.parameters};
-  for (auto cursor = runner.open_cursor(parameters.slice_dataset, {}); cursor->is_valid();
-       cursor->advance()) {
+  stage.name = kSliceStage;
+  stage.tasks.clear();
+  for (auto cursor = runner.open_cursor(kSliceStage, {}); cursor->is_valid(); cursor->advance()) {
+    const auto slice = deserialize<JournalSlice>(cursor->get_payload());
+    const LogStream stream{settings.metadata_pool, slice.inode};
     stage.tasks.push_back({std::string(cursor->get_payload()),
                            {0, 0},
-                           "",
-                           fmt::format("sessions in the journal of rank {}", cursor->get_key())});
+                           stream.find_host(runner.get_placement(), slice.indexes.front()),
+                           fmt::format("sessions in the journal of rank {}", slice.rank)});
   }
   if (!stage.tasks.empty()) counters.merge(runner.run_stage(stage).counters);
-  std::erase_if(ranks, [&](cephfs::Rank rank) { return !counters.contains(format_listing_counter(rank)); });
-  return ranks;
+  return counters;
 }
 
-RankSurvey make_rank_survey(engine::TaskContext& context) {
-  return {context, deserialize<cephfs::Rank>(context.get_task_parameters())};
+void survey_listed_objects(engine::StageRunner& runner, store::Cluster& cluster, store::PoolId pool,
+                           const RankStreams& streams) {
+  if (streams.empty()) return;
+  runner.run_stage({.name = make_stage_name(kListFunction, serialize(streams)),
+                    .function = kListFunction,
+                    .progress_label = kPhase,
+                    .parameters = serialize(streams),
+                    .tasks = make_pool_tasks(cluster, {.metadata_pool = pool})});
+}
+
+// Returns the journals of the ranks without any header, and those of the others.
+std::pair<RankStreams, RankStreams> read_headers(store::ObjectReader& reader,
+                                                 const evidence::Settings& settings) {
+  std::vector<store::ReadRequest> requests;
+  for (const cephfs::Rank rank : settings.ranks) {
+    for (const cephfs::InodeNumber inode : list_journal_inodes(rank))
+      requests.push_back(make_header_request(settings.metadata_pool, inode));
+  }
+  const std::vector<store::ReadResult> results = reader.read_batch(requests);
+  auto result = results.begin();
+  std::pair<RankStreams, RankStreams> groups;
+  for (const cephfs::Rank rank : settings.ranks) {
+    std::vector<LogStream> streams;
+    bool has_header = false;
+    for (const cephfs::InodeNumber inode : list_journal_inodes(rank)) {
+      const std::optional<cephfs::JournalHeader> header = decode_header(*result++);
+      streams.push_back(
+          {settings.metadata_pool, inode, header ? header->layout.object_size : cephfs::kJournalObjectSize});
+      has_header |= header.has_value();
+    }
+    (has_header ? groups.second : groups.first)[rank] = std::move(streams);
+  }
+  return groups;
 }
 
 }  // namespace
 
 void register_client_survey_tasks(engine::TaskRegistry& registry) {
   registry[kFindStage] = [](engine::TaskContext& context) {
-    make_rank_survey(context).read_located_objects();
+    RankSurvey(context, deserialize<cephfs::Rank>(context.get_task_parameters()))
+        .read_located_objects(deserialize<store::PoolId>(context.get_stage_parameters()));
   };
-  registry[kSliceFunction] = [](engine::TaskContext& context) {
-    const auto slice = deserialize<JournalSlice>(context.get_task_parameters());
-    RankSurvey(context, slice.rank)
-        .read_slice(slice, slice.indexes.front() * slice.object_size, cephfs::kResilientStreamFormat);
-  };
-  registry[kListStage] = list_journal_objects;
-  registry[kFindListedStage] = [](engine::TaskContext& context) {
-    make_rank_survey(context).read_listed_objects();
-  };
+  registry[kSliceStage] = run_slice_task;
+  registry[kListFunction] = run_listing_task;
 }
 
-RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
+RecordedClients survey_recorded_clients(engine::Coordinator& coordinator, store::Cluster& cluster,
                                         const evidence::Settings& settings) {
-  const std::vector<cephfs::Rank> ranks =
-      survey_ranks(runner, kFindStage, settings.metadata_pool, settings.ranks);
-  if (!ranks.empty()) {
-    runner.run_stage({.name = kListStage,
-                      .function = kListStage,
-                      .progress_label = kPhase,
-                      .tasks = make_pool_tasks(cluster, {.metadata_pool = settings.metadata_pool})});
-    survey_ranks(runner, kFindListedStage, settings.metadata_pool, ranks);
-  }
+  std::pair<RankStreams, RankStreams> streams = read_headers(coordinator.get_store(), settings);
+  const auto listing = coordinator.start_branch([&](engine::StageRunner& branch) {
+    survey_listed_objects(branch, cluster, settings.metadata_pool, streams.first);
+  });
+  const std::map<std::string, uint64_t> counters = survey_located_objects(coordinator, settings);
+  listing->join();
+  std::erase_if(streams.second,
+                [&](const auto& entry) { return !counters.contains(format_listing_counter(entry.first)); });
+  survey_listed_objects(coordinator, cluster, settings.metadata_pool, streams.second);
   RecordedClients clients;
-  for (auto cursor = runner.open_cursor(kClientsDataset, {}); cursor->is_valid(); cursor->advance()) {
+  for (auto cursor = coordinator.open_cursor(kClientsDataset, {}); cursor->is_valid(); cursor->advance()) {
     std::set<std::string>& addresses = clients[cursor->get_key()];
     if (!cursor->get_payload().empty()) addresses.emplace(cursor->get_payload());
   }
   return clients;
+}
+
+std::map<uint64_t, std::set<uint64_t>> list_surveyed_objects(engine::DatasetReader& datasets) {
+  std::map<uint64_t, std::set<uint64_t>> indexes_by_inode;
+  for (auto cursor = datasets.open_cursor(kJournalObjectsDataset, {}); cursor->is_valid(); cursor->advance())
+    indexes_by_inode[cursor->get_key()].insert(cursor->get_record());
+  return indexes_by_inode;
 }
 
 void add_recorded_names(engine::StageRunner& runner, std::vector<store::ClientInstance>& clients) {

@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "engine/stage.h"
+#include "engine/job.h"
 #include "evidence/settings.h"
 #include "store/cluster.h"
 
@@ -19,8 +19,11 @@ void register_client_survey_tasks(engine::TaskRegistry& registry);
 
 // Reads every surviving journal entry, even if it has expired or precedes a reset. Lists the metadata pool
 // only if a journal's header does not locate its objects.
-RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
+RecordedClients survey_recorded_clients(engine::Coordinator& coordinator, store::Cluster& cluster,
                                         const evidence::Settings& settings);
+
+// Returns the indexes of the objects that the survey has found, by the inode of their journal.
+std::map<uint64_t, std::set<uint64_t>> list_surveyed_objects(engine::DatasetReader& datasets);
 
 // Fills in each empty entity_name and host from the client's session record, if the survey has found one.
 void add_recorded_names(engine::StageRunner& runner, std::vector<store::ClientInstance>& clients);

@@ -1,6 +1,8 @@
 // The third stage of the scan: journals, purge queues and tables.
 #pragma once
 
+#include <set>
+
 #include "engine/stage.h"
 #include "evidence/settings.h"
 #include "rules/files/absent_objects.h"
@@ -9,10 +11,12 @@ namespace nsrebuild::scan {
 
 constexpr char kJournalEntriesCounter[] = "journal_entries";
 
-// Returns one task for each journal and each purge queue, and one for the tables.
+// Returns one task for each journal and each purge queue, and one for the tables. With `outlined_inodes`, the
+// stage also reads kJournalOutlinesDataset, and extract_metablob_batches must follow it.
 std::vector<engine::TaskSpec> make_system_tasks(const evidence::Settings& settings,
                                                 const rules::PoolOccupancies& occupancies,
-                                                const rules::PoolGaps& gaps);
+                                                const rules::PoolGaps& gaps,
+                                                const std::set<cephfs::InodeNumber>& outlined_inodes = {});
 
 // The stage's parameters are the serialized evidence::Settings. It reads kSystemObjectsDataset and
 // kDivergedEntriesDataset.

@@ -4,28 +4,14 @@
 #include <absl/container/flat_hash_set.h>
 
 namespace nsrebuild::scan {
-namespace {
 
-// A clean head dentry was stored before, and is not restored from a journal.
-bool has_whole_directory(cephfs::Frag frag, const cephfs::Dirlump& lump) {
-  return frag.is_root() && (lump.state & cephfs::kDirlumpComplete) != 0 &&
-         absl::c_all_of(lump.full_bits, std::mem_fn(&cephfs::FullBit::is_dirty)) &&
-         absl::c_all_of(lump.remote_bits, std::mem_fn(&cephfs::RemoteBit::dirty));
-}
-
-}  // namespace
-
-void UnstoredDirectories::add_event(const cephfs::JournalEvent& event) {
-  const cephfs::MetaBlob* metablob = event.get_metablob();
-  if (metablob == nullptr) return;
-  record_dir_hashes(metablob->roots);
-  for (const auto& [dirfrag, lump] : metablob->lumps) record_dir_hashes(lump.full_bits);
-  for (const auto& [dirfrag, lump] : metablob->lumps) {
-    if (has_whole_directory(dirfrag.frag, lump)) complete_.insert(dirfrag.inode);
-    for (const cephfs::FullBit& bit : lump.full_bits) {
-      if (bit.last == cephfs::kHeadSnapId && bit.store.inode.is_directory()) link_directory(bit, dirfrag);
-    }
+void UnstoredDirectories::add_event(const cephfs::JournalEvent& event, const LumpSummary& lumps) {
+  for (const LumpSummary::Directory& directory : lumps.directories)
+    dir_hashes_[directory.inode] = directory.dir_hash;
+  for (const LumpSummary::Directory& directory : lumps.directories) {
+    if (directory.parent) link_directory(directory.inode, *directory.parent, directory.name);
   }
+  complete_.insert(lumps.whole_directories.begin(), lumps.whole_directories.end());
   // The later entries of these directories are in the importer's journal, which may have been trimmed. While
   // it has the import, it has a whole copy of each that is still unstored.
   if (const auto* exported = std::get_if<cephfs::ExportEvent>(&event.body)) {
@@ -34,18 +20,12 @@ void UnstoredDirectories::add_event(const cephfs::JournalEvent& event) {
   }
 }
 
-void UnstoredDirectories::record_dir_hashes(std::span<const cephfs::FullBit> bits) {
-  for (const cephfs::FullBit& bit : bits) {
-    if (bit.store.inode.is_directory()) dir_hashes_[bit.store.inode.number] = bit.store.inode.dir_hash;
-  }
-}
-
-void UnstoredDirectories::link_directory(const cephfs::FullBit& bit, cephfs::DirfragId parent) {
+void UnstoredDirectories::link_directory(cephfs::InodeNumber directory, cephfs::DirfragId parent,
+                                         std::string_view name) {
   if (const auto dir_hash = dir_hashes_.find(parent.inode); dir_hash != dir_hashes_.end()) {
-    const uint32_t hash = cephfs::hash_dentry_name(dir_hash->second, bit.name) & cephfs::kFragHashMask;
+    const uint32_t hash = cephfs::hash_dentry_name(dir_hash->second, name) & cephfs::kFragHashMask;
     if (parent.frag.contains(hash)) parent.frag = cephfs::Frag{}.get_child(hash, cephfs::kFragHashBits);
   }
-  const cephfs::InodeNumber directory = bit.store.inode.number;
   const cephfs::InodeNumber previous = std::exchange(parents_[directory], parent.inode);
   if (previous != parent.inode) children_.erase({previous, directory});
   children_[{parent.inode, directory}] = parent.frag;

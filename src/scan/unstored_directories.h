@@ -7,22 +7,21 @@
 
 #include <span>
 
-#include "cephfs/journal_event.h"
+#include "scan/lump_summary.h"
 
 namespace nsrebuild::scan {
 
 class UnstoredDirectories {
  public:
   // Call it for every event, in journal order.
-  void add_event(const cephfs::JournalEvent& event);
+  void add_event(const cephfs::JournalEvent& event, const LumpSummary& lumps);
   const absl::btree_set<cephfs::InodeNumber>& get_directories() const { return complete_; }
   // Returns the directories from `base` down to `bounds`, as far as the events so far have linked them.
   std::vector<cephfs::InodeNumber> list_subtree(cephfs::DirfragId base,
                                                 std::span<const cephfs::DirfragId> bounds) const;
 
  private:
-  void record_dir_hashes(std::span<const cephfs::FullBit> bits);
-  void link_directory(const cephfs::FullBit& bit, cephfs::DirfragId parent);
+  void link_directory(cephfs::InodeNumber directory, cephfs::DirfragId parent, std::string_view name);
 
   absl::btree_set<cephfs::InodeNumber> complete_;
   absl::flat_hash_map<cephfs::InodeNumber, uint8_t> dir_hashes_;

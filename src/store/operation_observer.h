@@ -23,6 +23,8 @@ class OperationObserver {
   // A round is a batch or a page, which ends before the thread can issue the next one. `window_size` is the
   // lowest limit on its operations in flight at one OSD, or 0 if it had none.
   virtual void record_round(std::span<const OperationSample> samples, uint32_t window_size) = 0;
+  // A read or a write has succeeded. Its round may continue.
+  virtual void record_reply() {}
   virtual void record_monitor_command() = 0;
 };
 

@@ -27,6 +27,8 @@ constexpr uint64_t kMaxDataBytesInFlight = 64 << 20;
 constexpr uint64_t kMaxDataBytesForLatencySample = 256 << 10;
 // A batch sleeps until half of its operations in flight have ended, but refills after at most this time.
 constexpr std::chrono::milliseconds kMaxRefillDelay{25};
+// A batch passes its replies to the thread's observer at least this often.
+constexpr std::chrono::milliseconds kMaxObserverDelay{400};
 // An OSD becomes suspect if its operation is cancelled, or times out, after this time without a reply.
 constexpr std::chrono::milliseconds kMinSuspectDuration{100};
 constexpr std::chrono::hours kMaxWait{1};
@@ -149,7 +151,7 @@ class OperationQueue::State {
       submit_operations();
       const TimePoint now = channel_->get_time();
       if (pending_count_ == in_flight_count_) {
-        process_events(in_flight_count_, now + kMaxWait);
+        process_events(in_flight_count_, now + kMaxObserverDelay);
       } else if (is_progressing) {
         is_progressing = process_events((in_flight_count_ - stalled_count_) / 2 + 1, now + kMaxRefillDelay);
       } else {
@@ -317,6 +319,7 @@ class OperationQueue::State {
     std::optional<StoreError> error;
     try {
       entry.operation->deliver_result();
+      if (OperationObserver* const observer = get_thread_observer()) observer->record_reply();
     } catch (const StoreError& store_error) {
       error = store_error;
     }

@@ -131,7 +131,7 @@ class Attempt::Execution : public TaskContext {
         descriptor_(attempt.stage_->load_descriptor(context_)),
         placement_(descriptor_->has_placement ? attempt.stage_->placement.load_placement(context_)
                                               : std::make_shared<store::OsdPlacement>()),
-        observer_(attempt.stage_->meter, descriptor_->has_placement ? placement_ : nullptr),
+        observer_(attempt, descriptor_->has_placement ? placement_ : nullptr),
         inputs_(context_, descriptor_, attempt.order_, get_memory_share(kInputCacheShare) * get_data_scale()),
         outputs_(
             context_, get_memory_share(kOutputShare),
@@ -209,6 +209,22 @@ class Attempt::Execution : public TaskContext {
   }
 
  private:
+  // A task of one key has no checkpoint, so each reply raises its next key. The coordinator takes that as
+  // progress and starts no copy. It clamps the key to the range for all other uses.
+  class ProgressObserver : public OperationMeter::AttemptObserver {
+   public:
+    ProgressObserver(Attempt& attempt, std::shared_ptr<const store::OsdPlacement> placement)
+        : AttemptObserver(attempt.stage_->meter, std::move(placement)), attempt_(attempt) {}
+
+    void record_reply() override {
+      const KeyRange range = attempt_.order_.task_ranges[attempt_.task_range_index_].range;
+      if (range.first == range.last) ++attempt_.next_key_;
+    }
+
+   private:
+    Attempt& attempt_;
+  };
+
   uint64_t get_data_scale() const override { return context_.runtime.get_data_scale(); }
 
   ScratchOutputs make_scratch_outputs() const {
@@ -283,7 +299,7 @@ class Attempt::Execution : public TaskContext {
   const uint64_t memory_bytes_;
   const std::shared_ptr<const StageDescriptor> descriptor_;
   const std::shared_ptr<const store::OsdPlacement> placement_;
-  OperationMeter::AttemptObserver observer_;
+  ProgressObserver observer_;
   AttemptInputs inputs_;
   OutputSet outputs_;
   std::shared_ptr<void> attempt_state_;

@@ -30,7 +30,7 @@ class ClientSurveyTest : public testing::Test, protected FilesystemBuilder {
       write_metadata(name, std::move(data));
   }
 
-  // A slice has 4 objects. Its entries end at a slice's end, 1 byte after it, and 2 slices later.
+  // Each object is a slice. Entries end at a slice's end, 1 byte after it, and several slices later.
   void add_entries_at_slice_bounds() {
     for (const size_t size : {4 * kJournalObjectSize - 1000, size_t{1000}, 4 * kJournalObjectSize - 999,
                               size_t{1000}, 4 * kJournalObjectSize - 4, 5 * kJournalObjectSize, size_t{1000},

@@ -21,16 +21,18 @@ class UnstoredDirectoriesTest : public ::testing::Test {
     link_directory({cephfs::kRootInode}, kSibling);
   }
 
+  void add_event(const cephfs::JournalEvent& event) { directories.add_event(event, summarize_lumps(event)); }
+
   void link_directory(cephfs::DirfragId parent, cephfs::InodeNumber inode) {
     cephfs::UpdateEvent update;
     update.metablob.add_lump(parent).full_bits.push_back(
         {.name = "name", .store = {cephfs::make_inode(inode, S_IFDIR, {})}});
     update.metablob.add_lump({inode}).state |= cephfs::kDirlumpComplete;
-    directories.add_event({update});
+    add_event({update});
   }
 
   void export_subtree(cephfs::DirfragId base, std::vector<cephfs::DirfragId> bounds = {}) {
-    directories.add_event({cephfs::ExportEvent{.base = base, .bounds = std::move(bounds)}});
+    add_event({cephfs::ExportEvent{.base = base, .bounds = std::move(bounds)}});
   }
 
   UnstoredDirectories directories;
