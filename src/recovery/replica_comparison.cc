@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include "admin/pool_conditions.h"
-#include "engine/groups.h"
+#include "base/shortcuts.h"
+#include "recovery/replica_comparison_task.h"
 #include "recovery/replica_counts.h"
 #include "recovery/replica_selection.h"
 #include "scan/manifest.h"
@@ -13,15 +14,9 @@ namespace {
 
 constexpr char kCompareFunction[] = "compare_replicas";
 constexpr char kReportFunction[] = "report_replicas";
-constexpr char kComparedObjectsCounter[] = "compared_objects";
-constexpr char kComparedDigestedCounter[] = "compared_digested_objects";
-constexpr char kCopyReadsCounter[] = "copy_reads";
-// Descriptions of the digests that differ where a copy is now unavailable. A successor may scan another copy.
-constexpr Dataset<std::string> kUnconfirmedDifferencesDataset{"unconfirmed_differences"};
 constexpr char kUnreadPgsValue[] = "unread_replica_pgs";
 constexpr char kReplicatedPoolsValue[] = "replicated_pools";
-// An OSD map epoch in which every OSD that is up has returned its copies.
-constexpr char kSettledEpochValue[] = "compared_replicas_epoch";
+constexpr char kRepetitionValue[] = "replica_comparison_state";
 constexpr char kUndersizedStartValue[] = "had_undersized_pg";
 constexpr size_t kMaxUnreadPgCount = 10'000;
 constexpr size_t kMaxDescribedPgCount = 10;
@@ -31,148 +26,10 @@ constexpr size_t kMaxStoredObjectCount = 1024;
 constexpr std::chrono::seconds kOsdRestartTimeout{30};
 constexpr std::chrono::milliseconds kOsdPollInterval{500};
 
-// An object with a copy that differs or could not be read.
-struct ComparedObject {
-  store::ReplicaRequest request;  // First, so that the record also decodes as a request.
-  store::ReplicaResult result;
-  NSREBUILD_FIELDS(request, result)
-};
-
-struct ComparisonParameters {
-  std::string input_dataset;
-  std::string unread_dataset;
-  std::string difference_dataset;
-  uint32_t digested_pool_size = 0;  // 0 if the stage does not read kObjectDigestsDataset.
-  std::vector<DamagedCopy> damaged_copies;
-  NSREBUILD_FIELDS(input_dataset, unread_dataset, difference_dataset, digested_pool_size, damaged_copies)
-};
-
-store::PoolId get_key_pool(uint64_t key) { return static_cast<store::PoolId>(key >> 32); }
-
-// An object of a comparison's input, or one with digests, or both.
-struct Candidate {
-  bool is_requested = false;
-  bool has_unread_copy = false;
-  uint32_t acting_count = 0;
-  std::map<int32_t, uint64_t> digests;  // By OSD.
-
-  void add_digest(const NamedDigest& digest) {
-    acting_count = digest.copy_count;
-    has_unread_copy |= digest.copy.osd < 0;
-    if (digest.copy.osd >= 0) digests[digest.copy.osd] = digest.copy.digest;
-  }
-
-  // Returns the empty string if the digests are equal.
-  std::string describe_difference() const {
-    const auto is_equal = [&](const auto& entry) { return entry.second == digests.begin()->second; };
-    if (std::ranges::all_of(digests, is_equal)) return "";
-    std::vector<std::string> copies;
-    copies.reserve(digests.size());
-    for (const auto& [osd, digest] : digests)
-      copies.push_back(fmt::format("osd.{} has digest {:08x}", osd, digest >> 32));
-    return fmt::to_string(fmt::join(copies, ", "));
-  }
-
-  // The missing copies of a requested object are recorded, so that they are compared before it is written.
-  bool is_proven_equal(uint32_t pool_size) const {
-    return !digests.empty() && !has_unread_copy &&
-           digests.size() >= (is_requested ? pool_size : acting_count) && describe_difference().empty();
-  }
-};
-
-class ComparisonTask {
- public:
-  ComparisonTask(engine::TaskContext& context, store::ReplicaComparator& comparator)
-      : context_(context),
-        comparator_(comparator),
-        parameters_(deserialize<ComparisonParameters>(context.get_stage_parameters())),
-        requests_(context.open_cursor(parameters_.input_dataset, context.get_range())) {
-    if (parameters_.digested_pool_size > 0) digests_.emplace(context, kObjectDigestsDataset);
-  }
-
-  void compare_objects() {
-    const auto compare_keys = [&](std::span<const uint64_t> keys) {
-      for (const uint64_t key : keys) add_candidates(key);
-      compare_pending_objects();
-    };
-    if (!digests_) return engine::for_each_key_batch(context_, {parameters_.input_dataset}, compare_keys);
-    engine::for_each_key_batch(context_, {parameters_.input_dataset, kObjectDigestsDataset}, compare_keys);
-  }
-
- private:
-  void add_candidates(uint64_t key) {
-    if (!pending_keys_.empty() && get_key_pool(key) != get_key_pool(pending_keys_.back().first))
-      compare_pending_objects();
-    std::map<std::string, Candidate> candidates;
-    for (; requests_->is_valid() && requests_->get_key() == key; requests_->advance()) {
-      std::string_view payload = requests_->get_payload();
-      store::ReplicaRequest request;
-      consume_serialized(payload, request);
-      candidates[request.name].is_requested = true;
-    }
-    if (digests_)
-      digests_->read_group(key, [&](NamedDigest&& digest) { candidates[digest.name].add_digest(digest); });
-    const auto damaged_copy = std::ranges::find_if(parameters_.damaged_copies, [&](const DamagedCopy& copy) {
-      return engine::do_ranges_overlap(copy.keys, {key, key});
-    });
-    for (auto& [name, candidate] : candidates) {
-      if (damaged_copy != parameters_.damaged_copies.end()) {
-        write_unconfirmed_difference(key, name, damaged_copy->pg_id, candidate);
-      } else if (!candidate.is_proven_equal(parameters_.digested_pool_size)) {
-        pending_requests_.push_back({name});
-        pending_keys_.emplace_back(key, std::move(candidate));
-      }
-    }
-  }
-
-  // It confirms a difference of digests, which a write between them also causes.
-  void compare_pending_objects() {
-    if (pending_requests_.empty()) return;
-    const std::vector<store::ReplicaResult> results = comparator_.compare_copies(
-        get_key_pool(pending_keys_.front().first), pending_requests_, waits_for_recovery_);
-    // The engine does not see the operations of the comparator's client.
-    context_.add_counter(kComparedObjectsCounter, results.size());
-    for (size_t index = 0; index < results.size(); ++index) {
-      const store::ReplicaResult& result = results[index];
-      const auto& [key, candidate] = pending_keys_[index];
-      context_.add_counter(kCopyReadsCounter, result.read_count);
-      if (candidate.acting_count > 0) context_.add_counter(kComparedDigestedCounter, 1);
-      waits_for_recovery_ &= result.unread_osds.empty();
-      const ComparedObject object{pending_requests_[index], result};
-      if (!result.difference.empty()) {
-        context_.get_output(parameters_.difference_dataset).append_record(key, object);
-      } else if (result.is_undersized || !result.unread_osds.empty()) {
-        write_unconfirmed_difference(key, object.request.name, result.pg_id, candidate);
-        if (candidate.is_requested)
-          context_.get_output(parameters_.unread_dataset).append_record(key, object);
-      }
-    }
-    pending_requests_.clear();
-    pending_keys_.clear();
-  }
-
-  void write_unconfirmed_difference(uint64_t key, std::string_view name, std::string_view pg_id,
-                                    const Candidate& candidate) {
-    if (const std::string difference = candidate.describe_difference(); !difference.empty()) {
-      context_.get_output(kUnconfirmedDifferencesDataset)
-          .append_record(key, fmt::format("of {} in PG {}, {}", name, pg_id, difference));
-    }
-  }
-
-  engine::TaskContext& context_;
-  store::ReplicaComparator& comparator_;
-  const ComparisonParameters parameters_;
-  const std::unique_ptr<engine::Cursor> requests_;
-  std::optional<engine::GroupReader<NamedDigest>> digests_;
-  bool waits_for_recovery_ = true;
-  std::vector<store::ReplicaRequest> pending_requests_;       // Of one pool.
-  std::vector<std::pair<uint64_t, Candidate>> pending_keys_;  // By index of pending_requests_.
-};
-
 struct ReportParameters {
   bool has_earlier_failure = false;
   bool had_undersized_pg = false;
-  std::vector<DamagedCopy> damaged_copies;
+  std::vector<PgCopy> damaged_copies;
   NSREBUILD_FIELDS(has_earlier_failure, had_undersized_pg, damaged_copies)
 };
 
@@ -186,7 +43,7 @@ void report_unread_copies(engine::TaskContext& context) {
         .append_record(0, rules::AuditRecord{.finding = audit::Finding::kReplicaUnreadable,
                                              .detail = std::move(detail)});
   };
-  for (const DamagedCopy& copy : damaged_copies)
+  for (const PgCopy& copy : damaged_copies)
     write_finding(
         fmt::format("PG {}: the database of osd.{} is damaged; stop that OSD", copy.pg_id, copy.osd));
   for (auto cursor = context.open_cursor(kUnreadReplicasDataset, {}); cursor->is_valid();) {
@@ -256,30 +113,107 @@ std::set<store::PoolId> read_replicated_pools(engine::Coordinator& coordinator) 
   return deserialize<ReplicatedPools>(coordinator.get_value(kReplicatedPoolsValue).value()).first;
 }
 
-// Returns whether a copy could not be read.
-bool run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                    const std::string& stage_name, const std::string& progress_label,
-                    const std::string& input_dataset, const std::string& unread_dataset,
-                    uint32_t digested_pool_size = 0, const std::vector<DamagedCopy>& damaged_copies = {}) {
-  const ComparisonParameters parameters{input_dataset, unread_dataset, stage_name + ".differences",
-                                        digested_pool_size, damaged_copies};
+// The PGs of `pools` that overlap `keys` and lack an OSD.
+std::vector<std::pair<PgCopy, size_t>> list_undersized_copies(store::Cluster& cluster,
+                                                              const std::set<store::PoolId>& pools,
+                                                              const engine::RangeSet& keys) {
+  std::vector<std::pair<PgCopy, size_t>> copies;  // The primary's, and the number of acting OSDs.
+  for (const store::PoolId pool : pools) {
+    if (!has_keys_of_pool(keys, pool)) continue;
+    const size_t size = cluster.get_pool(pool).size;
+    for (const store::PgCopies& pg : cluster.get_replica_comparator()->list_pg_copies(pool)) {
+      if (pg.osds.size() >= size) continue;
+      copies.emplace_back(
+          PgCopy{pg.pg_id, pg.osds.empty() ? -1 : pg.osds.front(), scan::get_manifest_keys(pool, pg.range)},
+          pg.osds.size());
+    }
+  }
+  return copies;
+}
+
+std::vector<PgCopy> list_sole_copies(store::Cluster& cluster, const std::set<store::PoolId>& pools,
+                                     const engine::RangeSet& keys) {
+  std::vector<PgCopy> copies;
+  if (!are_shortcuts_enabled()) return copies;
+  for (auto& [copy, acting_count] : list_undersized_copies(cluster, pools, keys)) {
+    if (acting_count == 1) copies.push_back(std::move(copy));
+  }
+  return copies;
+}
+
+struct UnreadCopies {
+  engine::RangeSet keys;         // They include those of all objects with an unread copy.
+  bool has_running_osd = false;  // One that is up has not returned its copy.
+};
+
+UnreadCopies run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                            const std::string& stage_name, const std::string& progress_label,
+                            ComparisonParameters parameters) {
+  parameters.difference_dataset = stage_name + ".differences";
   engine::StageSpec stage{.name = stage_name,
                           .function = kCompareFunction,
                           .progress_label = progress_label,
                           .parameters = serialize(parameters),
-                          .inputs = {input_dataset},
+                          .inputs = {parameters.input_dataset},
                           .record_cost_us = 300};
-  if (digested_pool_size > 0) stage.inputs.emplace_back(kObjectDigestsDataset);
+  if (parameters.digested_pool_size > 0) stage.inputs.emplace_back(kObjectDigestsDataset);
   coordinator.run_stage(std::move(stage));
   require_no_difference(coordinator, job, parameters.difference_dataset);
+  UnreadCopies unread;
   std::vector<std::string> pg_ids;
-  for (auto cursor = coordinator.open_cursor(unread_dataset, {});
-       cursor->is_valid() && pg_ids.size() < kMaxUnreadPgCount; cursor->advance()) {
-    std::string pg_id = deserialize<ComparedObject>(cursor->get_payload()).result.pg_id;
-    if (pg_ids.empty() || pg_ids.back() != pg_id) pg_ids.push_back(std::move(pg_id));
+  std::vector<engine::KeyRange> ranges;  // By index of pg_ids. The last also has all further PGs.
+  for (auto cursor = coordinator.open_cursor(parameters.unread_dataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    store::ReplicaResult result = deserialize<ComparedObject>(cursor->get_payload()).result;
+    unread.has_running_osd |= !result.unread_osds.empty();
+    if (pg_ids.empty() || (pg_ids.back() != result.pg_id && pg_ids.size() < kMaxUnreadPgCount)) {
+      pg_ids.push_back(std::move(result.pg_id));
+      ranges.push_back({.first = cursor->get_key()});
+    }
+    ranges.back().last = cursor->get_key();
   }
+  for (const engine::KeyRange range : ranges) unread.keys.add_range(range);
   coordinator.set_value(kUnreadPgsValue, serialize(pg_ids));
-  return !pg_ids.empty();
+  return unread;
+}
+
+// Of the comparisons of a sealed plan's unread copies.
+struct RepetitionState {
+  engine::RangeSet unread_keys;
+  uint64_t epoch = 0;         // Of the OSD map, when the latest comparison began.
+  std::string running_stage;  // Set until its result is in this record.
+  bool is_settled = false;    // Every OSD that was up in `epoch` has returned its copies.
+  NSREBUILD_FIELDS(unread_keys, epoch, running_stage, is_settled)
+};
+
+engine::RangeSet invert_keys(const engine::RangeSet& keys) {
+  engine::RangeSet other_keys;
+  other_keys.add_range({});
+  for (const engine::KeyRange range : keys.get_ranges()) other_keys.remove_range(range);
+  return other_keys;
+}
+
+void repeat_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                       RepetitionState& state) {
+  store::Cluster& cluster = job.get_backend().cluster;
+  const std::set<store::PoolId> pools = read_replicated_pools(coordinator);
+  const std::vector<PgCopy> sole_copies = list_sole_copies(cluster, pools, state.unread_keys);
+  if (state.running_stage.empty()) {
+    engine::RangeSet readable_keys = state.unread_keys;
+    for (const PgCopy& copy : sole_copies) readable_keys.remove_range(copy.keys);
+    if (readable_keys.is_empty()) return;
+    state.running_stage =
+        fmt::format("{}.{}", kCompareFunction, coordinator.increment_value("replica_comparison_count"));
+    coordinator.set_value(kRepetitionValue, serialize(state));
+  }
+  for (const store::PoolId pool : pools) cluster.get_replica_comparator()->require_readable_replicas(pool);
+  UnreadCopies unread = run_comparison(coordinator, job, state.running_stage, "check",
+                                       {.input_dataset = kUnreadReplicasDataset,
+                                        .unread_dataset = state.running_stage + ".unread",
+                                        .sole_copies = sole_copies,
+                                        .skipped_keys = invert_keys(state.unread_keys)});
+  state = {std::move(unread.keys), state.epoch, "", !unread.has_running_osd};
+  coordinator.set_value(kRepetitionValue, serialize(state));
 }
 
 }  // namespace
@@ -289,7 +223,7 @@ void register_replica_tasks(engine::TaskRegistry& registry, const job::RecoveryJ
   register_replica_count_task(registry, job.get_backend().cluster);
   register_replica_digest_tasks(registry, job.get_backend().cluster, job.get_backend().devices);
   registry[kCompareFunction] = [&cluster = job.get_backend().cluster](engine::TaskContext& context) {
-    ComparisonTask(context, *cluster.get_replica_comparator()).compare_objects();
+    compare_objects(context, *cluster.get_replica_comparator());
   };
   registry[kReportFunction] = report_unread_copies;
 }
@@ -350,7 +284,7 @@ engine::RangeSet ReplicaComparison::wait_for_unproven_keys() {
   engine::RangeSet keys;
   for (const store::PoolId pool : pools_) keys.add_range(scan::get_manifest_keys(pool));
   for (const engine::KeyRange range : digests_.equal_keys.get_ranges()) keys.remove_range(range);
-  for (const DamagedCopy& copy : digests_.damaged_copies) keys.remove_range(copy.keys);
+  for (const PgCopy& copy : digests_.damaged_copies) keys.remove_range(copy.keys);
   return keys;
 }
 
@@ -370,6 +304,7 @@ bool ReplicaComparison::wait_for_down_osds() const {
 void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) {
   if (pools_.empty()) return;
   const evidence::Settings& settings = job_.get_parameters().settings;
+  store::Cluster& cluster = job_.get_backend().cluster;
   const engine::RangeSet unproven_keys = wait_for_unproven_keys();
   select_replica_requests(coordinator_, settings, unproven_keys);
   const auto has_earlier_failure = deserialize<bool>(
@@ -379,13 +314,19 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) {
   for (const store::PoolId pool : pools_) {
     if (has_keys_of_pool(unproven_keys, pool)) comparator_->require_readable_replicas(pool);
   }
-  const bool has_unread_copy =
-      run_comparison(coordinator_, job_, kCompareFunction, "plan", std::string(kReplicaRequestsDataset),
-                     kUnreadReplicasDataset, job_.get_backend().cluster.get_pool(settings.metadata_pool).size,
-                     digests_.damaged_copies);
-  if (!has_unread_copy && digests_.damaged_copies.empty()) return;
   const auto had_undersized_pg =
       deserialize<bool>(coordinator_.get_value(kUndersizedStartValue).value_or(serialize(true)));
+  // The finding for an earlier failure also names the OSDs that replace it, so those PGs are read.
+  const UnreadCopies unread = run_comparison(
+      coordinator_, job_, kCompareFunction, "plan",
+      {.input_dataset = std::string(kReplicaRequestsDataset),
+       .unread_dataset = kUnreadReplicasDataset,
+       .digested_pool_size = static_cast<uint32_t>(cluster.get_pool(settings.metadata_pool).size),
+       .damaged_copies = digests_.damaged_copies,
+       .sole_copies =
+           had_undersized_pg ? std::vector<PgCopy>() : list_sole_copies(cluster, pools_, unproven_keys)});
+  coordinator_.set_value(kRepetitionValue, serialize(RepetitionState{unread.keys}));
+  if (unread.keys.is_empty() && digests_.damaged_copies.empty()) return;
   engine::StageResult result = coordinator_.run_stage(
       {.name = kReportFunction,
        .function = kReportFunction,
@@ -429,17 +370,15 @@ void ReplicaComparison::require_complete_scan() {
 void require_equal_replicas(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   if (!coordinator.open_cursor(kUnreadReplicasDataset, {})->is_valid()) return;
   admin::require_no_stored_refusal(job);
-  const std::string epoch = serialize(job.get_backend().cluster.wait_for_latest_osd_map());
-  if (coordinator.get_value(kSettledEpochValue) == epoch) return;
-  for (const store::PoolId pool : read_replicated_pools(coordinator))
-    job.get_backend().cluster.get_replica_comparator()->require_readable_replicas(pool);
-  const std::string name =
-      fmt::format("{}.{}", kCompareFunction, coordinator.increment_value("replica_comparison_count"));
-  run_comparison(coordinator, job, name, "check", kUnreadReplicasDataset, name + ".unread");
-  for (auto cursor = coordinator.open_cursor(name + ".unread", {}); cursor->is_valid(); cursor->advance()) {
-    if (!deserialize<ComparedObject>(cursor->get_payload()).result.unread_osds.empty()) return;
-  }
-  coordinator.set_value(kSettledEpochValue, epoch);
+  const std::optional<std::string> value = coordinator.get_value(kRepetitionValue);
+  RepetitionState state = value ? deserialize<RepetitionState>(*value) : RepetitionState{invert_keys({})};
+  const uint64_t epoch = job.get_backend().cluster.wait_for_latest_osd_map();
+  // An interrupted comparison is finished first, so that a takeover loses none of its work.
+  if (!state.running_stage.empty()) repeat_comparison(coordinator, job, state);
+  if (state.is_settled && state.epoch == epoch) return;
+  state.epoch = epoch;
+  state.is_settled = false;
+  repeat_comparison(coordinator, job, state);
 }
 
 std::vector<std::string> read_unread_replica_pgs(const job::RecoveryJob& job) {

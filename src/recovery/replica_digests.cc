@@ -40,7 +40,7 @@ Dataset<RangeDigest> get_range_dataset(int round_index) {
                           : Dataset<RangeDigest>{"range_digests.retry"};
 }
 
-constexpr Dataset<DamagedCopy> kDamagedCopiesDataset{"damaged_copies"};
+constexpr Dataset<PgCopy> kDamagedCopiesDataset{"damaged_copies"};
 
 struct DigestParameters {
   scan::PathParameters paths;
@@ -89,8 +89,7 @@ class CopyReader {
       const engine::KeyRange keys =
           scan::get_manifest_keys(task_.pg.pool, store::compute_pg_range(pg_index, task_.pg.pg_count));
       context_.get_output(kDamagedCopiesDataset)
-          .append_record(keys.first,
-                         DamagedCopy{store::format_pg_id(task_.pg.pool, pg_index), task_.osd, keys});
+          .append_record(keys.first, PgCopy{store::format_pg_id(task_.pg.pool, pg_index), task_.osd, keys});
     } else if (failure) {
       read_through_librados(comparator);
     }
@@ -172,7 +171,7 @@ class DigestStages {
     std::set<std::pair<std::string, int32_t>> copies;  // Each part of a split task may report its copy.
     for (auto cursor = coordinator_.open_cursor(kDamagedCopiesDataset, {}); cursor->is_valid();
          cursor->advance()) {
-      const DamagedCopy copy = cursor->get_record();
+      const PgCopy copy = cursor->get_record();
       if (copies.emplace(copy.pg_id, copy.osd).second) result_.damaged_copies.push_back(copy);
     }
     return std::move(result_);

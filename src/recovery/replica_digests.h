@@ -19,8 +19,7 @@ struct NamedDigest {
 // Under scan::get_manifest_key of the object. It omits DigestResult::equal_keys.
 constexpr Dataset<NamedDigest> kObjectDigestsDataset{"object_digests"};
 
-// A replica with a wrong checksum in its database. Its OSD would abort in a read through librados.
-struct DamagedCopy {
+struct PgCopy {
   std::string pg_id;
   int32_t osd = -1;
   engine::KeyRange keys;
@@ -31,7 +30,8 @@ struct DamagedCopy {
 struct DigestResult {
   // The devices of as many OSDs as the pool's size have the same objects here, with equal contents.
   engine::RangeSet equal_keys;
-  std::vector<DamagedCopy> damaged_copies;
+  // The replicas with a wrong checksum in their database. Their OSDs would abort in a read through librados.
+  std::vector<PgCopy> damaged_copies;
 };
 
 void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluster& cluster,

@@ -134,7 +134,7 @@ class RadosReplicaComparator : public ReplicaComparator {
       for (const nlohmann::json& osd : node.at("children")) hosts[osd] = node.at("name");
     }
     std::vector<PgCopies> pgs;
-    for (const PgPlacement& placement : cluster_.list_recent_pg_placements(pool)) {
+    for (const PgPlacement& placement : cluster_.list_pg_placements(pool)) {
       PgCopies& pg = pgs.emplace_back(PgCopies{placement.pg_id, placement.range, placement.replica_osds});
       if (placement.primary_osd >= 0) pg.osds.insert(pg.osds.begin(), placement.primary_osd);
       for (const int32_t osd : pg.osds) pg.hosts.push_back(hosts[osd]);

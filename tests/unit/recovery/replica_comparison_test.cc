@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "admin/pool_conditions.h"
+#include "base/shortcuts.h"
 #include "cephfs/journal.h"
 #include "job_fixture.h"
 #include "plan/plan.h"
@@ -32,13 +33,14 @@ class ReplicatedCluster : public lab::MemoryCluster, store::ReplicaComparator {
       results;  // By object name. The other objects' copies are equal.
   std::set<std::pair<store::PoolId, std::string>> requests;
   std::map<std::string, std::set<uint32_t>> digested_copies;  // By object name.
+  std::vector<int32_t> acting_osds = {0, 1, 2};               // Of the only PG.
   // By object name, the result for the last copy. The other objects' digests are equal, unless they are in
   // `results`.
   std::map<std::string, std::optional<store::CopyDigest>> last_digests;
 
  private:
   std::vector<store::PgCopies> list_pg_copies(store::PoolId /*pool*/) override {
-    return {{"1.0", {}, {0, 1, 2}, {"a", "b", "c"}}};
+    return {{"1.0", {}, acting_osds, std::vector<std::string>(acting_osds.size())}};
   }
 
   std::vector<std::optional<store::CopyDigest>> digest_copies(store::PoolId /*pool*/,
@@ -230,6 +232,33 @@ TEST_F(ReplicaComparisonTest, UnreadCopyIsComparedAgainBeforeTheFirstWrite) {
   EXPECT_TRUE(dump_filesystem() == damaged_contents_);
   // The mount has no coordinator.
   expect_error(ExitCode::kRefused, "osd.0 has no copy", [&] { recovery::require_write_preconditions(job); });
+}
+
+TEST_F(ReplicaComparisonTest, LaterComparisonsHaveOnlyTheCopiesThatAreStillUnread) {
+  replicated_.results["mds_snaptable"] = {.pg_id = "1.5", .unread_osds = {2}};
+  replicated_.results["mds0_inotable"] = {.pg_id = "1.6", .unread_osds = {2}};
+  const job::RecoveryJob job = plan_job();
+  const auto list_compared_names = [&] {
+    replicated_.requests.clear();
+    engine::Program program = recovery::make_program(job);
+    program.driver = [&](engine::Coordinator& coordinator, std::string_view /*request*/) {
+      recovery::require_equal_replicas(coordinator, job);
+      return std::string();
+    };
+    job.get_engine_job().run_request(program, "check", {});
+    std::set<std::string> names;
+    for (const auto& [pool, name] : replicated_.requests) names.insert(name);
+    return names;
+  };
+  replicated_.results.erase("mds0_inotable");
+  EXPECT_THAT(list_compared_names(), ::testing::ElementsAre("mds0_inotable", "mds_snaptable"));
+  replicated_.acting_osds = {0};
+  EXPECT_EQ(list_compared_names().size(), are_shortcuts_enabled() ? 0 : 1);
+  replicated_.acting_osds = {0, 1, 2};
+  replicated_.results.clear();
+  EXPECT_THAT(list_compared_names(), ::testing::ElementsAre("mds_snaptable"));
+  EXPECT_THAT(recovery::read_unread_replica_pgs(job), ::testing::IsEmpty());
+  EXPECT_THAT(list_compared_names(), ::testing::IsEmpty());
 }
 
 }  // namespace
