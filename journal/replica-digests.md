@@ -30,6 +30,15 @@ A branch runs beside the scan and the planner, with a task for each copy of each
 
 The two rounds of write probes that make replicas serve reads are omitted if any worker has device access. The comparison still sends them to a PG whose replica refuses a read.
 
+## The stages after the plan
+
+The first data objects that the plan creates were compared too, in case only the primary lacks one. A replica may refuse that read, and the write probe that follows makes the job compare the whole PG for outside writes.
+A PG's statistics would count such an object. So if the scan has listed exactly the sum of all PGs' statistics, only the undersized data PGs are compared, and a healthy run has no task after the planner.
+Seeking those objects on the replicas' devices was rejected: it needs a probe for each copy and another replay of each WAL, on the critical path.
+
+A PG with one acting OSD is not read: its objects are recorded as unread at once. Before each series of writes, only the objects that are still unread are compared again, and a takeover resumes that stage.
+In the promise check, nine such stages had each read all 270 objects that were unread in the plan.
+
 ## The proof for a replica
 
 The [marker in the PG log](device-scan.md#proving-that-a-copy-is-current) shows that any copy is current. A backfilled copy keeps a low `last_user_version` until the next write, so the scan's test for equality

@@ -5,7 +5,6 @@
 #include "admin/pool_conditions.h"
 #include "base/shortcuts.h"
 #include "recovery/replica_comparison_task.h"
-#include "recovery/replica_counts.h"
 #include "recovery/replica_selection.h"
 #include "scan/manifest.h"
 
@@ -301,16 +300,32 @@ bool ReplicaComparison::wait_for_down_osds() const {
   return false;
 }
 
+// A data pool is compared only for an object that the primary lacks, and the PG's statistics would count
+// that.
+engine::RangeSet ReplicaComparison::choose_compared_keys() {
+  engine::RangeSet keys = wait_for_unproven_keys();
+  // The probes of the comparison count as writes. Its refusal comes first, because it names the objects.
+  const OmittedObjects omitted = find_omitted_objects();
+  if (!are_shortcuts_enabled() || !omitted.is_total_equal || !omitted.descriptions.empty()) return keys;
+  std::set<store::PoolId> data_pools = pools_;
+  data_pools.erase(job_.get_parameters().settings.metadata_pool);
+  return deserialize<engine::RangeSet>(coordinator_.memoize_value("compared_replica_keys", [&] {
+    const auto copies = list_undersized_copies(job_.get_backend().cluster, data_pools, keys);
+    if (copies.size() > kMaxUnreadPgCount) return serialize(keys);
+    for (const store::PoolId pool : data_pools) keys.remove_range(scan::get_manifest_keys(pool));
+    for (const auto& [copy, acting_count] : copies) keys.add_range(copy.keys);
+    return serialize(keys);
+  }));
+}
+
 void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) {
   if (pools_.empty()) return;
   const evidence::Settings& settings = job_.get_parameters().settings;
   store::Cluster& cluster = job_.get_backend().cluster;
-  const engine::RangeSet unproven_keys = wait_for_unproven_keys();
+  const engine::RangeSet unproven_keys = choose_compared_keys();
   select_replica_requests(coordinator_, settings, unproven_keys);
   const auto has_earlier_failure = deserialize<bool>(
       coordinator_.memoize_value("has_earlier_osd_failure", [&] { return serialize(wait_for_down_osds()); }));
-  // The probes of the comparison count as writes. Its refusal comes first, because it names the objects.
-  find_omitted_objects();
   for (const store::PoolId pool : pools_) {
     if (has_keys_of_pool(unproven_keys, pool)) comparator_->require_readable_replicas(pool);
   }
@@ -339,8 +354,8 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) {
     summary.finding_counts[audit::Finding::kReplicaUnreadable] = count;
 }
 
-std::vector<std::string> ReplicaComparison::find_omitted_objects() const {
-  return deserialize<std::vector<std::string>>(coordinator_.memoize_value("omitted_objects", [&] {
+OmittedObjects ReplicaComparison::find_omitted_objects() const {
+  return deserialize<OmittedObjects>(coordinator_.memoize_value("scan_omissions", [&] {
     // Such a PG cannot be repaired, and has the finding replica-unreadable for the objects that the plan
     // creates.
     std::set<std::string> skipped_pg_ids;
@@ -355,7 +370,7 @@ std::vector<std::string> ReplicaComparison::find_omitted_objects() const {
 void ReplicaComparison::require_complete_scan() {
   if (pools_.empty() || !coordinator_.get_value(job::kScanTotalsValue)) return;
   admin::require_no_stored_refusal(job_);
-  require_no_omission(job_, find_omitted_objects());
+  require_no_omission(job_, find_omitted_objects().descriptions);
   const engine::RangeSet unproven_keys = wait_for_unproven_keys();
   if (has_keys_of_pool(unproven_keys, job_.get_parameters().settings.metadata_pool))
     require_complete_dirfrags(coordinator_, job_, unproven_keys);

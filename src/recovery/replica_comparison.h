@@ -3,6 +3,7 @@
 #pragma once
 
 #include "job/recovery_job.h"
+#include "recovery/replica_counts.h"
 #include "recovery/replica_digests.h"
 
 namespace nsrebuild::recovery {
@@ -35,7 +36,8 @@ class ReplicaComparison {
   bool wait_for_down_osds() const;
   // Waits for the digests. Returns the keys at which librados has to compare the copies, and safely can.
   engine::RangeSet wait_for_unproven_keys();
-  std::vector<std::string> find_omitted_objects() const;
+  OmittedObjects find_omitted_objects() const;
+  engine::RangeSet choose_compared_keys();
 
   engine::Coordinator& coordinator_;
   const job::RecoveryJob& job_;

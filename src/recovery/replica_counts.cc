@@ -114,9 +114,9 @@ void require_no_omission(const job::RecoveryJob& job, std::vector<std::string> o
   admin::require_no_stored_refusal(job);
 }
 
-std::vector<std::string> list_omitted_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                              uint64_t listed_object_count,
-                                              const std::set<std::string>& skipped_pg_ids) {
+OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                    uint64_t listed_object_count,
+                                    const std::set<std::string>& skipped_pg_ids) {
   const scan::PoolStates scanned_states =
       deserialize<scan::PoolBaseline>(coordinator.get_value(job::kScanBaselineValue).value()).states;
   store::Cluster& cluster = job.get_backend().cluster;
@@ -130,7 +130,8 @@ std::vector<std::string> list_omitted_objects(engine::Coordinator& coordinator, 
       are_all_counted &= !pg.is_uncertain;
     }
   }
-  if (are_all_counted && counted_object_count == listed_object_count) pools.clear();
+  const bool has_equal_total = are_all_counted && counted_object_count == listed_object_count;
+  if (has_equal_total) pools.clear();
 
   std::vector<std::string> omissions;
   for (auto& [pool, counters] : pools) {
@@ -159,7 +160,7 @@ std::vector<std::string> list_omitted_objects(engine::Coordinator& coordinator, 
     if (const auto [pg_id, osd] = cursor->get_record(); !skipped_pg_ids.contains(pg_id))
       omissions.push_back(fmt::format("the devices of osd.{} lack objects of PG {}", osd, pg_id));
   }
-  return omissions;
+  return {std::move(omissions), has_equal_total};
 }
 
 void require_complete_dirfrags(engine::Coordinator& coordinator, const job::RecoveryJob& job,

@@ -9,11 +9,17 @@ namespace nsrebuild::recovery {
 
 void register_replica_count_task(engine::TaskRegistry& registry, store::Cluster& cluster);
 
+struct OmittedObjects {
+  std::vector<std::string> descriptions;  // Of each deficit.
+  bool is_total_equal = false;            // Every PG has exact statistics, and the scan has listed their sum.
+  NSREBUILD_FIELDS(descriptions, is_total_equal)
+};
+
 // Compares each PG's listed objects with its statistics, unless it has been written since the scan began, or
-// is among `skipped_pg_ids`. Returns a description of each deficit.
-std::vector<std::string> list_omitted_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                              uint64_t listed_object_count,
-                                              const std::set<std::string>& skipped_pg_ids);
+// is among `skipped_pg_ids`.
+OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                    uint64_t listed_object_count,
+                                    const std::set<std::string>& skipped_pg_ids);
 
 // Unless `omissions` is empty, refuses `job` until it is replaced.
 void require_no_omission(const job::RecoveryJob& job, std::vector<std::string> omissions);
