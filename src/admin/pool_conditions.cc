@@ -92,7 +92,7 @@ store::ObjectId get_refusal_object(const job::RecoveryJob& job) {
 }
 
 // Returns the PGs of those `objects` of `pool` that have a copy which differs or cannot be read.
-std::set<std::string> compare_objects_again(store::Cluster& cluster, store::PoolId pool,
+std::set<std::string> compare_objects_again(store::Cluster& cluster, store::PoolId pool, bool is_data_pool,
                                             const std::map<std::string, DifferingObject>& objects) {
   std::vector<store::ReplicaRequest> requests;
   requests.reserve(objects.size());
@@ -101,6 +101,12 @@ std::set<std::string> compare_objects_again(store::Cluster& cluster, store::Pool
   cluster.get_replica_comparator()->require_readable_replicas(pool);
   for (const store::ReplicaResult& result :
        cluster.get_replica_comparator()->compare_copies(pool, requests, /*waits_for_recovery=*/true)) {
+    // A job would find the difference again only in the metadata pool.
+    if (is_data_pool && !result.difference.empty()) {
+      throw Error(fmt::format("the copies of an object still differ ({}). Repair the PGs {}; {}",
+                              result.difference, result.pg_id, kPgRepairAdvice),
+                  ExitCode::kRefused);
+    }
     if (!result.difference.empty() || result.is_undersized || !result.unread_osds.empty())
       pg_ids.insert(result.pg_id);
   }
@@ -182,8 +188,9 @@ void require_repaired_pgs(const job::Backend& backend, const store::FilesystemIn
     std::set<std::string> pg_ids;  // Omits a PG that has merged into another.
     for (uint32_t index = 0; index < pool.pg_count; ++index)
       pg_ids.insert(refused_pg_ids.extract(store::format_pg_id(pool.id, index)));
+    const bool is_data_pool = pool.id != filesystem.metadata_pool;
     if (objects.contains(pool.id))
-      pg_ids.merge(compare_objects_again(backend.cluster, pool.id, objects.at(pool.id)));
+      pg_ids.merge(compare_objects_again(backend.cluster, pool.id, is_data_pool, objects.at(pool.id)));
     if (pg_ids.empty()) continue;
     pg_ids = query_inconsistent_pgs(backend.cluster, pool, pg_ids);
     if (pg_ids.empty()) continue;

@@ -34,18 +34,12 @@ struct RangeDigest {
   NSREBUILD_FIELDS(pg_count, osd, position_count, sum)
 };
 
-// Under the first position of the range.
-Dataset<RangeDigest> get_range_dataset(int round_index) {
-  return round_index == 0 ? Dataset<RangeDigest>{"range_digests"}
-                          : Dataset<RangeDigest>{"range_digests.retry"};
-}
-
 constexpr Dataset<PgCopy> kDamagedCopiesDataset{"damaged_copies"};
 
 struct DigestParameters {
   scan::PathParameters paths;
-  int round_index = 0;
-  NSREBUILD_FIELDS(paths, round_index)
+  std::string range_dataset;  // Of RangeDigest, each under the first position of its range.
+  NSREBUILD_FIELDS(paths, range_dataset)
 };
 
 template <class Consumer>
@@ -72,8 +66,7 @@ class CopyReader {
       if (!batch.deferred_objects.empty()) return;
       RangeDigest digest{task_.pg.pg_count, task_.osd, batch.next_position - batch.first_position};
       for_each_digest(batch, [&](const scan::DigestRecord& record) { digest.sum += record.digest; });
-      context_.get_output(get_range_dataset(parameters_.round_index))
-          .append_record(batch.first_position, digest);
+      context_.get_output(parameters_.range_dataset).append_record(batch.first_position, digest);
     });
   }
 
@@ -155,6 +148,10 @@ class CopyReader {
   store::HashRange range_;  // The remaining positions.
 };
 
+bool are_sums_equal(const std::map<int32_t, uint64_t>& sums) {
+  return std::ranges::all_of(sums, [&](const auto& entry) { return entry.second == sums.begin()->second; });
+}
+
 class DigestStages {
  public:
   DigestStages(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
@@ -163,11 +160,12 @@ class DigestStages {
 
   DigestResult digest_replicas() {
     // The second round has the copies whose probe has timed out, or whose agent was late.
-    if (are_shortcuts_enabled() && scan::uses_devices(paths_.path) && digest_pgs(0) && !is_pool_equal())
-      digest_pgs(1);
+    if (are_shortcuts_enabled() && scan::uses_devices(paths_.path) && digest_pgs(kPgFunction) &&
+        !is_pool_equal())
+      digest_pgs(fmt::format("{}.retry", kPgFunction));
     if (is_pool_equal()) return std::move(result_);
     comparator_.require_readable_replicas(pool_.id);
-    run_stage(kObjectFunction, kObjectFunction, 0, [](const store::PgCopies&, int32_t) { return true; });
+    run_stage(kObjectFunction, kObjectFunction, [](const store::PgCopies&, int32_t) { return true; });
     std::set<std::pair<std::string, int32_t>> copies;  // Each part of a split task may report its copy.
     for (auto cursor = coordinator_.open_cursor(kDamagedCopiesDataset, {}); cursor->is_valid();
          cursor->advance()) {
@@ -177,22 +175,48 @@ class DigestStages {
     return std::move(result_);
   }
 
+  std::set<std::string> list_differing_pgs(const PgFilter& is_selected) {
+    is_metadata_pool_ = false;
+    sum_digests(fmt::format("{}.pool{}", kPgFunction, pool_.id),
+                [&](const store::PgCopies& pg, int32_t) { return is_selected(pg.range); });
+    std::erase_if(sums_, [](const auto& entry) { return are_sums_equal(entry.second); });
+    std::set<std::string> pg_ids;
+    for (const auto& [range, sums] : sums_)
+      pg_ids.insert(store::format_pg_id(pool_.id, store::compute_pg_index(range.first, pool_.pg_count)));
+    if (pg_ids.empty() || pool_.erasure_coded) return pg_ids;
+    run_stage(fmt::format("{}.pool{}", kObjectFunction, pool_.id), kObjectFunction,
+              std::bind_front(&DigestStages::has_sum, this));
+    return pg_ids;
+  }
+
  private:
   using PgRange = std::pair<uint32_t, uint32_t>;
+  using CopyFilter = std::function<bool(const store::PgCopies&, int32_t osd)>;
 
   bool is_pool_equal() const { return result_.equal_keys.contains_range(scan::get_manifest_keys(pool_.id)); }
 
+  bool has_sum(const store::PgCopies& pg, int32_t osd) const {
+    const auto sums = sums_.find({pg.range.first, pg.range.last});
+    return sums != sums_.end() && sums->second.contains(osd);
+  }
+
   // Returns whether any device was read.
-  bool digest_pgs(int round_index) {
-    run_stage(round_index == 0 ? kPgFunction : fmt::format("{}.retry", kPgFunction), kPgFunction, round_index,
-              [&](const store::PgCopies& pg, int32_t osd) {
-                const auto sums = sums_.find({pg.range.first, pg.range.last});
-                return sums == sums_.end() || !sums->second.contains(osd);
-              });
+  bool digest_pgs(const std::string& name) {
+    const bool has_read_device =
+        sum_digests(name, [&](const store::PgCopies& pg, int32_t osd) { return !has_sum(pg, osd); });
+    for (const auto& [range, sums] : sums_) {
+      if (std::cmp_greater_equal(sums.size(), pool_.size) && are_sums_equal(sums))
+        result_.equal_keys.add_range(scan::get_manifest_keys(pool_.id, {range.first, range.second}));
+    }
+    return has_read_device;
+  }
+
+  // Adds the selected copies to sums_, and returns likewise.
+  bool sum_digests(const std::string& name, const CopyFilter& is_selected) {
+    run_stage(name, kPgFunction, is_selected);
     std::map<std::pair<PgRange, int32_t>, RangeDigest> totals;
-    for (auto cursor = coordinator_.open_cursor(get_range_dataset(round_index), {}); cursor->is_valid();
-         cursor->advance()) {
-      const RangeDigest digest = cursor->get_record();
+    for (auto cursor = coordinator_.open_cursor(name, {}); cursor->is_valid(); cursor->advance()) {
+      const auto digest = deserialize<RangeDigest>(cursor->get_payload());
       const store::HashRange range = store::compute_pg_range(
           store::compute_pg_index(static_cast<uint32_t>(cursor->get_key()), digest.pg_count),
           digest.pg_count);
@@ -202,22 +226,14 @@ class DigestStages {
       if (total.position_count == uint64_t{range.last} - range.first + 1)
         sums_[{range.first, range.last}][digest.osd] = total.sum;
     }
-    for (const auto& [range, sums] : sums_) {
-      const auto is_equal = [first = sums.begin()->second](const auto& entry) {
-        return entry.second == first;
-      };
-      if (std::cmp_greater_equal(sums.size(), pool_.size) && std::ranges::all_of(sums, is_equal))
-        result_.equal_keys.add_range(scan::get_manifest_keys(pool_.id, {range.first, range.second}));
-    }
     return !totals.empty();
   }
 
   // Has a task for each selected copy of each PG that is not known to be equal.
-  void run_stage(std::string name, std::string function, int round_index,
-                 const std::function<bool(const store::PgCopies&, int32_t osd)>& is_selected) {
-    engine::StageSpec stage{.name = std::move(name),
+  void run_stage(const std::string& name, std::string function, const CopyFilter& is_selected) {
+    engine::StageSpec stage{.name = name,
                             .function = std::move(function),
-                            .parameters = serialize(DigestParameters{paths_, round_index})};
+                            .parameters = serialize(DigestParameters{paths_, name})};
     const std::vector<store::PgCopies> pgs = comparator_.list_pg_copies(pool_.id);
     std::set<std::string_view> hosts;
     for (const store::PgCopies& pg : pgs) {
@@ -226,7 +242,7 @@ class DigestStages {
           result_.equal_keys.contains_range(scan::get_manifest_keys(pool_.id, pg.range)))
         continue;
       CopyTask task{.pg = {.pool = pool_.id,
-                           .is_metadata_pool = true,
+                           .is_metadata_pool = is_metadata_pool_,
                            .pg_count = static_cast<uint32_t>(pgs.size()),
                            .primary_osd = pg.osds.front()},
                     .copy_count = static_cast<uint32_t>(pg.osds.size())};
@@ -255,6 +271,7 @@ class DigestStages {
   const scan::PathParameters& paths_;
   std::map<PgRange, std::map<int32_t, uint64_t>> sums_;  // Of the complete copies, by OSD.
   DigestResult result_;
+  bool is_metadata_pool_ = true;
 };
 
 }  // namespace
@@ -272,6 +289,12 @@ void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluste
 DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
                              const store::PoolInfo& pool, const scan::PathParameters& paths) {
   return DigestStages(coordinator, comparator, pool, paths).digest_replicas();
+}
+
+std::set<std::string> list_differing_pgs(engine::Coordinator& coordinator,
+                                         store::ReplicaComparator& comparator, const store::PoolInfo& pool,
+                                         const scan::PathParameters& paths, const PgFilter& is_selected) {
+  return DigestStages(coordinator, comparator, pool, paths).list_differing_pgs(is_selected);
 }
 
 }  // namespace nsrebuild::recovery

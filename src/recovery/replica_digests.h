@@ -41,4 +41,13 @@ void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluste
 DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
                              const store::PoolInfo& pool, const scan::PathParameters& paths);
 
+using PgFilter = std::function<bool(store::HashRange pg_range)>;
+
+// Digests the selected PGs of the data pool `pool`, and returns the ids of those whose copies differ. Their
+// objects are then in kObjectDigestsDataset, unless the pool is erasure-coded. It omits the copies whose
+// devices no worker can read.
+std::set<std::string> list_differing_pgs(engine::Coordinator& coordinator,
+                                         store::ReplicaComparator& comparator, const store::PoolInfo& pool,
+                                         const scan::PathParameters& paths, const PgFilter& is_selected);
+
 }  // namespace nsrebuild::recovery

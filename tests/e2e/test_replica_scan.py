@@ -11,8 +11,10 @@ from harness.scan_paths import PlanResult
 from test_backfill_during_comparison import CONF as BACKFILL_CONF
 from test_comparison_paths import read_last_comparison
 from test_damaged_tables import write_files
-from test_replica_copies import locate_object, restart_after_edits, write_garbage_file
+from test_replica_copies import locate_object, repair_pg, restart_after_edits, write_garbage_file
+from test_runbook import configure_keyrings
 from test_scan_paths import build_damaged_tree
+from test_unsafe_pools import SCRUB_CONF
 
 HOST_CONF = {"crush_location": "root=default host=host$id"}
 # A process then reads only the OSDs of its --osd-directory, and not all those beside `osd_data`.
@@ -40,9 +42,20 @@ def read_content(cluster):
     return job["scan"], job["plan"], cluster.read_audit_log()
 
 
-def plan_from_devices_of(cluster, osd):
+def restrict_devices(cluster, *osds):
+    """Returns the options of a command that reads only the devices of `osds`."""
     cluster.environment.update(DEVICE_ENVIRONMENT)
-    return PlanResult(cluster, "--osd-directory", cluster.directory / f"osd.{osd}")
+    return [f"--osd-directory={cluster.directory}/osd.{osd}" for osd in osds]
+
+
+def lose_directory(cluster):
+    """Returns the name of the first object of a file in the lost directory."""
+    with cluster.mount_client() as client:
+        client.call_function(write_files, {"/lost": 400})
+        directory, file = client.get_inode("/lost"), client.get_inode("/lost/sample-00200")
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, directory)
+    return format_object_name(file)
 
 
 def move_pgs(cluster, prefix):
@@ -60,12 +73,12 @@ def test_each_replica_and_shard_gives_the_primarys_plan(start_cluster):
     assert expected[0]["object_counts"]["snapshot_whiteout"] > 0
     expected_report = cluster.query_nsrebuild("verify", "--scan-path", "agent", expected_code=None)
     replica_count = 0
-    for osd in range(3):
-        result = plan_from_devices_of(cluster, osd)
+    for osds in [(0,), (1,), (2,), (0, 1), (1, 2)]:
+        options = restrict_devices(cluster, *osds)
+        result = PlanResult(cluster, *options)
         result.assert_path_was_used("device", 0.7)
         assert result.content == expected
         replica_count += read_stage(cluster, "scan")["counters"].get(REPLICA_COUNTER, 0)
-        options = ("--osd-directory", cluster.directory / f"osd.{osd}")
         assert cluster.query_nsrebuild("verify", *options, expected_code=None) == expected_report
     assert replica_count > 1.4 * expected[0]["listed_object_count"]
 
@@ -74,12 +87,7 @@ def test_each_replica_and_shard_gives_the_primarys_plan(start_cluster):
 def test_bad_replica_of_a_data_object_does_not_change_the_plan(start_cluster, fault):
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=UNCOMPRESSED_CONF)
     cluster.run_monitor_command("osd primary-affinity", id=1, weight=0.0)
-    with cluster.mount_client() as client:
-        client.call_function(write_files, {"/lost": 400})
-        directory, file = client.get_inode("/lost"), client.get_inode("/lost/sample-00200")
-    cluster.fail_flushed_filesystem()
-    damage.delete_dirfrags(cluster, directory)
-    name = format_object_name(file)
+    name = lose_directory(cluster)
     pg_id, (_, replica) = locate_object(cluster, name, cluster.data_pool)
     if fault == "damaged_table":
         backtrace = cluster.open_pool(cluster.data_pool).get_xattr(name, "parent")
@@ -93,11 +101,32 @@ def test_bad_replica_of_a_data_object_does_not_change_the_plan(start_cluster, fa
         restart_after_edits(cluster, replica, [(name, *edit)], pool=cluster.data_pool)
     expected = PlanResult(cluster, "--scan-path", "agent").content
 
-    result = plan_from_devices_of(cluster, replica)
+    result = PlanResult(cluster, *restrict_devices(cluster, replica))
     assert result.content == expected
     expected_reasons = {"lost_object": ["read_error"], "damaged_table": ["damaged_table"]}.get(fault, [])
     assert list(result.fallback_counts) == expected_reasons
     assert (result.device_fraction > 0.8) == (not expected_reasons)
+
+
+def test_scanned_replica_with_another_valid_backtrace_is_refused_until_it_is_repaired(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(osds=3, replicas=3, pgs=1, manager=True, cephx=True, conf=SCRUB_CONF)
+    configure_keyrings(cluster)
+    name = lose_directory(cluster)
+    pg_id, (_, *replicas) = locate_object(cluster, name, cluster.data_pool)
+    backtrace = cluster.open_pool(cluster.data_pool).get_xattr(name, "parent")
+    (tmp_path / "parent").write_bytes(backtrace.replace(b"sample", b"simple"))
+    edit = (name, "set-attr", "_parent", tmp_path / "parent")
+    restart_after_edits(cluster, replicas[0], [edit], pool=cluster.data_pool)
+    expected = PlanResult(cluster, "--scan-path", "agent").content
+
+    options = restrict_devices(cluster, *replicas)
+    refusal = cluster.run_nsrebuild("plan", "--restart", *options, expected_code=faults.EXIT_REFUSED).stderr
+    assert f"Repair the PGs {pg_id};" in refusal
+    cluster.run_nsrebuild("plan", "--restart", expected_code=faults.EXIT_REFUSED)
+    repair_pg(cluster, pg_id, replicas[0])
+    assert PlanResult(cluster, *options).content == expected
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "slow"])
@@ -125,8 +154,7 @@ def test_replicas_are_compared_for_a_backfilled_primary_without_device_access(st
     cluster = start_cluster(osds=3, replicas=2, conf=BACKFILL_CONF)
     move_pgs(cluster, "osd out")
     faults.generate_damaged_filesystem(cluster, 2000)
-    cluster.environment.update(DEVICE_ENVIRONMENT)
-    options = [f"--osd-directory={cluster.directory}/osd.{osd}" for osd in (0, 1)]
+    options = restrict_devices(cluster, 0, 1)
     cluster.run_nsrebuild("plan", *options)
     move_pgs(cluster, "osd in")
     cluster.run_nsrebuild("plan", *options)
