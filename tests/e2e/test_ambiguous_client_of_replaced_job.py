@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from harness import damage, objects
+from harness.process import suspend_process
 
 
 def list_ambiguous_addresses(cluster):
@@ -35,7 +36,7 @@ def former_client(cluster):
 
 
 def disconnect_client(cluster, old_client):
-    old_client._process.send_signal(signal.SIGSTOP)
+    suspend_process(old_client._process.pid)
     # The restart ends the client's monitor session, as mon_session_timeout would.
     cluster.stop_daemons("mon")
     cluster.start_daemons("mon")

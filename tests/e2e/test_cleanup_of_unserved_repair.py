@@ -1,12 +1,9 @@
 """`cleanup` refuses a repair that no MDS has served, also while a blocked MDS holds a rank."""
 
-import os
-import signal
-
 import pytest
 
 from harness import damage, faults
-from harness.process import wait_until
+from harness.process import suspend_process, wait_until
 from harness.restore import create_entries
 
 ALICE, GROUP = 1001, 2001
@@ -24,7 +21,7 @@ def test_cleanup_refuses_a_repair_behind_the_interlock(cluster, holds_rank):
     cluster.read_audit_log()
     wait_until(lambda: cluster.run_monitor_command("fs dump")["standbys"], "a standby exists")
     for path in (cluster.directory / "run").glob("mds.*.pid"):
-        os.kill(int(path.read_text()), signal.SIGSTOP)
+        suspend_process(int(path.read_text()))
     if holds_rank:
         cluster.start_replay()  # As an orchestrator does.
         wait_until(lambda: cluster.get_mds_map()["up"], "an MDS holds rank 0")

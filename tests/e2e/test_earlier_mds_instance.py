@@ -5,7 +5,7 @@ import os
 import signal
 
 from harness import damage
-from harness.process import wait_until
+from harness.process import suspend_process, wait_until
 
 MOUNT_CAPABILITIES = ("mon", "allow r", "mds", "allow rw", "osd", "allow rw tag cephfs data=cephfs")
 
@@ -16,7 +16,7 @@ def replace_active_daemon(cluster):
     name = cluster.get_active_daemons()[0]
     (earlier_id,) = cluster.get_mds_map()["up"].values()
     pid = cluster.get_daemon_pid(name)
-    os.kill(pid, signal.SIGSTOP)
+    suspend_process(pid)
     try:
         for suffix in ("pid", "asok"):
             (cluster.directory / "run" / f"{name}.{suffix}").unlink()

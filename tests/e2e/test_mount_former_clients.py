@@ -10,7 +10,7 @@ import pytest
 from harness import damage, faults
 from harness.mount import Mount, is_fuse_accessible
 from harness.objects import format_object_name
-from harness.process import wait_until
+from harness.process import suspend_process, wait_until
 
 pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
 
@@ -35,7 +35,7 @@ class SuspendedClient:
         if is_session_saved:
             cluster.flush_journals()
         self._client.write(self._descriptor, b"stale", 0)
-        self._client._process.send_signal(signal.SIGSTOP)
+        suspend_process(self._client._process.pid)
         cluster.stop_daemons("mds")
         if key:
             cluster.stop_daemons("mon")

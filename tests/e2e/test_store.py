@@ -1,11 +1,8 @@
 """The RADOS store: its conformance with the in-memory store, and its errors."""
 
-import os
-import signal
-
 import pytest
 
-from harness.process import BUILD_DIRECTORY
+from harness.process import BUILD_DIRECTORY, suspend_process
 
 READ_EVIDENCE = BUILD_DIRECTORY / "read-evidence"
 
@@ -36,5 +33,5 @@ def test_connection_errors_name_their_cause(start_cluster):
     assert "as client.unknown" in read_with_arguments("--name client.unknown")
     assert "/absent: No such file" in read_with_arguments(f"--keyring {cluster.directory}/absent")
 
-    os.kill(cluster.get_daemon_pid("mon.0"), signal.SIGSTOP)
+    suspend_process(cluster.get_daemon_pid("mon.0"))
     assert "no Ceph monitor answered within 5 s" in read_with_arguments("")

@@ -8,7 +8,7 @@ import signal
 import pytest
 
 from harness import damage, faults, objects
-from harness.process import NSREBUILD
+from harness.process import NSREBUILD, suspend_process
 
 CLIENT_HOST_IP = "127.0.0.2"
 
@@ -28,7 +28,7 @@ def suspend_client_with_dirty_data(cluster, is_session_saved, before_mount=lambd
     if is_session_saved:
         cluster.flush_journals()
     old_client.write(descriptor, b"stale", 0)
-    old_client._process.send_signal(signal.SIGSTOP)
+    suspend_process(old_client._process.pid)
     # The power event restarts the monitor too, which ends the client's monitor session.
     cluster.stop_daemons("mds", "mon")
     cluster.start_daemons("mon")

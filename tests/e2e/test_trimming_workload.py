@@ -13,7 +13,7 @@ import threading
 import pytest
 
 from harness.losses import read_findings
-from harness.process import wait_until
+from harness.process import suspend_process, wait_until
 from test_fnode_ahead_of_entries import TRIMMING_CONF
 from test_uncommitted_peer_rename import flush_journal, has_operation_event
 
@@ -72,7 +72,7 @@ def start_renames(cluster, clients, records):
     sources = {}
     osd_pid = cluster.get_daemon_pid("osd.0")
     leader_pid = cluster.get_daemon_pid(cluster.get_active_daemons()[0])
-    os.kill(osd_pid, signal.SIGSTOP)
+    suspend_process(osd_pid)
     try:
         for index, (client, inodes) in enumerate(zip(clients, records)):
             destination = f"{list_directories(index, 0)[0]}/in-flight"
@@ -82,7 +82,7 @@ def start_renames(cluster, clients, records):
             wait_until(lambda: has_operation_event(cluster, 1, "submit entry"), "a prepare", timeout=5)
         except TimeoutError:
             print("the renames wait for an earlier update")  # That is a valid crash too.
-        os.kill(leader_pid, signal.SIGSTOP)
+        suspend_process(leader_pid)
     finally:
         os.kill(osd_pid, signal.SIGCONT)
     flush = threading.Thread(target=flush_journal, args=(cluster, 1), daemon=True)

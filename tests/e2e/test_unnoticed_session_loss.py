@@ -2,11 +2,11 @@
 
 import itertools
 import os
-import signal
 
 import pytest
 
 from harness import damage, faults, objects
+from harness.process import suspend_process
 from test_suspended_client import CLIENT_HOST_IP, assert_client_overwrites_nothing, run_named_steps
 
 
@@ -33,7 +33,7 @@ def fill_journal_object(cluster):
 
 def suspend_client_and_fail_filesystem(cluster, client, descriptor):
     client.write(descriptor, b"stale", 0)
-    client._process.send_signal(signal.SIGSTOP)
+    suspend_process(client._process.pid)
     cluster.stop_daemons("mds", "mon")
     cluster.start_daemons("mon")
     cluster.fail_filesystem()

@@ -5,7 +5,7 @@ import os
 import signal
 from pathlib import Path
 
-from harness.process import BUILD_DIRECTORY, wait_until
+from harness.process import BUILD_DIRECTORY, suspend_process, wait_until
 
 SHIM_ENVIRONMENT = {"LD_PRELOAD": str(BUILD_DIRECTORY / "libfault_shim.so")}
 EXIT_FAILURE = 1
@@ -39,8 +39,11 @@ def enable_shim(cluster):
 def inject_fault(cluster, fault, pid):
     if fault == "cut-off":
         get_cut_off_path(cluster, pid).touch()
+    elif fault == "pause":
+        suspend_process(pid)
     else:
-        os.kill(pid, {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}[fault])
+        assert fault == "kill", f"unknown fault {fault!r}"
+        os.kill(pid, signal.SIGKILL)
 
 
 def lift_fault(cluster, fault, pid):

@@ -1,8 +1,11 @@
 """Running the built programs and Ceph's tools, and polling, always with a timeout."""
 
+import contextlib
 import functools
+import glob
 import os
 import re
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -45,6 +48,23 @@ def wait_until(predicate, description, timeout=120, interval=0.05):
             raise TimeoutError(f"timed out after {timeout} s waiting until {description}")
         time.sleep(interval)
     return result
+
+
+def suspend_process(pid):
+    """Sends SIGSTOP, and returns once it has taken effect or the process has exited.
+
+    The signal wakes one thread, which then stops the others. They keep running until it is scheduled.
+    """
+
+    def is_running():
+        states = set()
+        for path in glob.glob(f"/proc/{pid}/task/*/stat"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                states.add(Path(path).read_text().rpartition(")")[2].split()[0])
+        return "T" not in states and states - {"Z", "X"}
+
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: not is_running(), f"process {pid} stops", interval=0.001)
 
 
 def wait_for_later_second(unix_time):
