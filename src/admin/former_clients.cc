@@ -263,9 +263,11 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
   coordinator.set_value(kFormerClientsValue, serialize(fence));
 }
 
-void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                      engine::Branch* concurrent_check) {
   job::disable_joinable(coordinator, job);
   find_former_clients(coordinator, job);
+  if (concurrent_check != nullptr) concurrent_check->join();
   const FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
   if (!fence.is_enforced) blocklist_pending_clients(coordinator, job, fence);
 }

@@ -49,8 +49,10 @@ bool has_served_clients(const job::RecoveryJob& earlier, const job::RecoveryJob&
 // are connected with a key for only this filesystem. Changes nothing outside the job's state.
 void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
-// Keeps the filesystem not joinable, and blocklists the clients of find_former_clients.
-void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+// Keeps the filesystem not joinable, and blocklists the clients of find_former_clients. It joins
+// `concurrent_check`, unless that is null, before it blocklists any.
+void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                      engine::Branch* concurrent_check = nullptr);
 
 // Blocklists the connected clients to which a stored inode grants a writable range, which only the scan
 // finds, and those with a key for only this filesystem that have reconnected.

@@ -124,7 +124,21 @@ std::string describe_inconsistent_pgs(const store::PoolInfo& pool, const std::se
       *pg_ids.begin(), kPgRepairAdvice);
 }
 
+void store_inconsistent_pgs(const job::RecoveryJob& job, store::PoolId pool,
+                            const std::set<std::string>& pg_ids) {
+  if (pg_ids.empty()) return;
+  InconsistentPgsError(describe_inconsistent_pgs(job.get_backend().cluster.get_pool(pool), pg_ids), pg_ids)
+      .store_refusal(job);
+}
+
 }  // namespace
+
+scan::PgSurveyor make_pg_surveyor(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                  std::string progress_label) {
+  const job::Backend& backend = job.get_backend();
+  return {coordinator, backend.cluster, backend.runtime,
+          scan::list_filesystem_pools(job.get_parameters().settings), std::move(progress_label)};
+}
 
 void require_exclusive_pools(const job::Backend& backend, const store::FilesystemInfo& filesystem) {
   for (const store::FilesystemInfo& other : backend.cluster.list_filesystems()) {
@@ -151,8 +165,10 @@ void require_exclusive_pools(const job::Backend& backend, const store::Filesyste
   }
 }
 
-void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool) {
-  const std::set<std::string> pg_ids = query_inconsistent_pgs(cluster, pool);
+void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool, bool asks_only_monitors) {
+  const std::set<std::string> pg_ids =
+      asks_only_monitors ? cluster.list_reported_inconsistent_pgs(pool.id, /*queries_manager=*/false)
+                         : query_inconsistent_pgs(cluster, pool);
   if (!pg_ids.empty()) throw InconsistentPgsError(describe_inconsistent_pgs(pool, pg_ids), pg_ids);
 }
 
@@ -205,11 +221,15 @@ void require_repaired_pgs(const job::Backend& backend, const store::FilesystemIn
 void require_consistent_pgs(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
   store::Cluster& cluster = job.get_backend().cluster;
   for (const store::PoolInfo& pool : cluster.list_pools()) {
-    if (!filesystem.uses_pool(pool.id)) continue;
-    const std::set<std::string> pg_ids = query_inconsistent_pgs(cluster, pool);
-    if (!pg_ids.empty())
-      InconsistentPgsError(describe_inconsistent_pgs(pool, pg_ids), pg_ids).store_refusal(job);
+    if (filesystem.uses_pool(pool.id))
+      store_inconsistent_pgs(job, pool.id, query_inconsistent_pgs(cluster, pool));
   }
+  require_no_stored_refusal(job);
+}
+
+void require_consistent_pgs(const job::RecoveryJob& job, const scan::PgSurveyor& surveyor) {
+  for (const auto& [pool, pg_ids] : surveyor.list_inconsistent_pgs())
+    store_inconsistent_pgs(job, pool, pg_ids);
   require_no_stored_refusal(job);
 }
 

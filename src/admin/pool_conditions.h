@@ -3,6 +3,7 @@
 #pragma once
 
 #include "job/recovery_job.h"
+#include "scan/pg_survey.h"
 #include "store/replica_comparator.h"
 
 namespace nsrebuild::admin {
@@ -33,14 +34,21 @@ class InconsistentPgsError : public Error {
   std::vector<DifferingObject> objects_;
 };
 
+scan::PgSurveyor make_pg_surveyor(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                  std::string progress_label);
+
 // Refuses if another filesystem uses a pool of `filesystem`, and is in service or has files of its own.
 void require_exclusive_pools(const job::Backend& backend, const store::FilesystemInfo& filesystem);
 
 // Refuses if a scrub has found errors in a PG of `pool`: a scan reads only the primary's copy.
-void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool);
+// With `asks_only_monitors`, the caller must go on to the check for a job.
+void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool,
+                            bool asks_only_monitors = false);
 // The same for all pools of `job`. The refusal is stored, because a PG's repair changes no object version and
 // would leave the plan valid.
 void require_consistent_pgs(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem);
+// The same, by tasks on a large cluster.
+void require_consistent_pgs(const job::RecoveryJob& job, const scan::PgSurveyor& surveyor);
 // Refuses `job` if InconsistentPgsError::store_refusal has been called for it.
 void require_no_stored_refusal(const job::RecoveryJob& job);
 // Refuses a new job until a deep scrub has found no error in the PGs that `previous_job`, which may be null,

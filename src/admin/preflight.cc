@@ -19,18 +19,6 @@ constexpr int kMaxSampledPgCount = 8;
 constexpr uint64_t kStateBytesPerInode = 300;
 constexpr uint64_t kStateBytesPerLaterObject = 36;
 
-// What one OSD reads per second.
-struct OsdSpeed {
-  double metadata_objects;
-  double data_objects;
-};
-constexpr OsdSpeed kRotationalSpeed{32, 560};
-constexpr OsdSpeed kSolidStateSpeed{4000, 20'000};
-constexpr OsdSpeed kRotationalDeviceSpeed{7000, 150'000};
-constexpr OsdSpeed kSolidStateDeviceSpeed{25'000, 300'000};
-constexpr double kCpuSecondsPerObject = 12e-6;
-constexpr double kFixedSeconds = 2;
-
 // Object names are hashed, so any range of positions is a random sample of the pool.
 void sample_objects(store::ObjectReader& reader, PoolReport& survey) {
   uint64_t object_count = 0;
@@ -53,8 +41,11 @@ void sample_objects(store::ObjectReader& reader, PoolReport& survey) {
   survey.inode_count = static_cast<uint64_t>(scale * static_cast<double>(inode_count));
 }
 
-void inspect_pool(const job::Backend& backend, PoolReport& survey) {
+// `deferred_pg_count` is the filesystem's PG count if a job follows, and otherwise 0. On a large cluster, the
+// job searches for scrub errors by tasks, before it blocklists a client.
+void inspect_pool(const job::Backend& backend, PoolReport& survey, size_t deferred_pg_count) {
   survey.placements = backend.cluster.list_pg_placements(survey.pool.id);
+  const bool is_deferred = scan::is_survey_distributed(deferred_pg_count, Preflight{{survey}}.count_hosts());
   try {
     require_usable_pool(backend, survey.pool, survey.placements);
     const auto take_sample = [&] {
@@ -64,7 +55,7 @@ void inspect_pool(const job::Backend& backend, PoolReport& survey) {
     const auto check_consistency = [&] {
       // With an inactive PG the query would only time out. The job repeats it before its first write.
       if (absl::c_none_of(survey.placements, std::mem_fn(&store::PgPlacement::is_inactive)))
-        require_consistent_pgs(backend.cluster, survey.pool);
+        require_consistent_pgs(backend.cluster, survey.pool, /*asks_only_monitors=*/is_deferred);
     };
     engine::run_concurrently(backend.runtime, {take_sample, check_consistency});
   } catch (const store::StoreError& error) {
@@ -94,19 +85,6 @@ std::optional<uint64_t> query_available_bytes(store::Cluster& cluster,
   return usage && usage->available_bytes > 0 ? std::optional(usage->available_bytes) : std::nullopt;
 }
 
-double estimate_objects_per_second(const PoolReport& survey, const store::PgPlacement& pg,
-                                   const ScanSetup& setup) {
-  const auto select_speed = [&](OsdSpeed speed) {
-    return survey.is_metadata_pool ? speed.metadata_objects : speed.data_objects;
-  };
-  if (setup.device_osds.contains(pg.primary_osd)) {
-    const double decoding_speed = setup.cpu_speed * select_speed(kSolidStateDeviceSpeed);
-    return pg.is_rotational ? std::min(decoding_speed, select_speed(kRotationalDeviceSpeed)) : decoding_speed;
-  }
-  return survey.measured_objects_per_second.value_or(
-      select_speed(pg.is_rotational ? kRotationalSpeed : kSolidStateSpeed));
-}
-
 }  // namespace
 
 uint64_t Preflight::count_objects() const {
@@ -125,38 +103,22 @@ uint64_t Preflight::count_hosts() const {
   return std::max<uint64_t>(hosts.size(), 1);
 }
 
-// The scan waits for the busiest OSD, or for the threads, each of which reads one OSD at a time.
-double Preflight::estimate_seconds(uint64_t thread_count, const ScanSetup& setup) const {
-  std::map<int32_t, double> osd_seconds;
-  double total_seconds = 0;
-  double max_seconds = 0;
-  for (const PoolReport& survey : pools) {
-    for (const store::PgPlacement& pg : survey.placements) {
-      const double share = (static_cast<double>(pg.range.last - pg.range.first) + 1) / kPositionCount;
-      const double seconds =
-          share * static_cast<double>(survey.object_count) / estimate_objects_per_second(survey, pg, setup);
-      total_seconds += seconds;
-      if (pg.primary_osd >= 0) max_seconds = std::max(max_seconds, osd_seconds[pg.primary_osd] += seconds);
-    }
-  }
-  const auto threads = static_cast<double>(thread_count);
-  return kFixedSeconds + std::max(max_seconds, total_seconds / threads) +
-         kCpuSecondsPerObject * static_cast<double>(count_objects()) / threads / setup.cpu_speed;
-}
-
 Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo& filesystem,
-                        const std::string& state_pool_name) {
+                        const std::string& state_pool_name, bool defers_scrub_check) {
   require_stopped(filesystem);
-  return inspect_cluster(backend, filesystem, state_pool_name);
+  return inspect_cluster(backend, filesystem, state_pool_name, defers_scrub_check);
 }
 
 Preflight inspect_cluster(const job::Backend& backend, const store::FilesystemInfo& filesystem,
-                          const std::string& state_pool_name) {
+                          const std::string& state_pool_name, bool defers_scrub_check) {
   require_registered_rank(filesystem);
   require_assignable_ranks(filesystem);
   Preflight preflight{.refuses_client_sessions = filesystem.refuses_client_sessions};
+  size_t pg_count = 0;
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
-    if (filesystem.uses_pool(pool.id)) preflight.pools.push_back({pool, pool.id == filesystem.metadata_pool});
+    if (!filesystem.uses_pool(pool.id)) continue;
+    preflight.pools.push_back({pool, pool.id == filesystem.metadata_pool});
+    pg_count += pool.pg_count;
   }
   // In the order in which their errors take precedence.
   std::vector<std::function<void()>> checks;
@@ -164,7 +126,8 @@ Preflight inspect_cluster(const job::Backend& backend, const store::FilesystemIn
     require_capability(kMonitorCapability, [&] { backend.cluster.probe_monitor_commands(filesystem.name); });
   });
   checks.emplace_back([&] { require_exclusive_pools(backend, filesystem); });
-  for (PoolReport& survey : preflight.pools) checks.emplace_back([&] { inspect_pool(backend, survey); });
+  for (PoolReport& survey : preflight.pools)
+    checks.emplace_back([&] { inspect_pool(backend, survey, defers_scrub_check ? pg_count : 0); });
   checks.emplace_back([&] { require_usable_state_pool(backend, filesystem, state_pool_name); });
   checks.emplace_back([&] {
     preflight.health_warnings = list_health_warnings(backend.cluster);

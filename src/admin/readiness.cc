@@ -1,10 +1,13 @@
 #include "admin/readiness.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <atomic>
 #include <random>
 
 #include "admin/read_sample.h"
+#include "cephfs/journal.h"
 #include "engine/concurrency.h"
 
 namespace nsrebuild::admin {
@@ -15,6 +18,8 @@ constexpr uint64_t kFirstSampleObjectCount = 32;
 constexpr uint64_t kMaxSampleObjectCount = 2048;
 constexpr int kMaxSampleCount = 12;
 constexpr double kSampleSeconds = 1;
+
+constexpr uint64_t kJournalObjectBytes = 4 << 20;
 
 constexpr size_t kSortedKeyCount = 1 << 14;
 constexpr engine::Duration kCpuSampleDuration = std::chrono::milliseconds(500);
@@ -112,6 +117,27 @@ Readiness assess_deployment(Preflight preflight, const AgentAdvertisement& own,
 void measure_read_speeds(const job::Backend& backend, Preflight& preflight) {
   for (PoolReport& pool : preflight.pools) {
     if (!pool.timeout_message) measure_pool(backend, pool);
+  }
+}
+
+void measure_journals(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                      Preflight& preflight) {
+  const auto pool = std::ranges::find_if(preflight.pools, &PoolReport::is_metadata_pool);
+  if (pool == preflight.pools.end() || pool->timeout_message ||
+      std::ranges::any_of(pool->placements, &store::PgPlacement::is_inactive))
+    return;
+  for (const store::Rank rank : filesystem.in_ranks) {
+    const store::ObjectId object{pool->pool.id, "",
+                                 cephfs::format_object_name(cephfs::get_journal_inode(rank), 0)};
+    try {
+      const auto header =
+          cephfs::decode_journal_header(backend.store.read_object({object, store::ByteRange{}}).data);
+      const uint64_t length = header.write_position - header.expire_position;
+      if (length / kJournalObjectBytes <= pool->object_count)
+        preflight.journal_bytes = std::max(preflight.journal_bytes, length);
+    } catch (const std::exception& error) {
+      spdlog::debug("the estimate omits the journal of rank {}: {}", rank, error.what());
+    }
   }
 }
 

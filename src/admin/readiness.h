@@ -34,6 +34,9 @@ Readiness assess_deployment(Preflight preflight, const AgentAdvertisement& own,
 
 // Sets PoolReport::measured_objects_per_second, from a few seconds of reads at most.
 void measure_read_speeds(const job::Backend& backend, Preflight& preflight);
+// Sets Preflight::journal_bytes. A journal whose header is unreadable or implausible counts as empty.
+void measure_journals(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                      Preflight& preflight);
 // Returns ScanSetup::cpu_speed for `thread_count` busy threads on this host.
 double measure_cpu_speed(engine::Runtime& runtime, uint32_t thread_count);
 

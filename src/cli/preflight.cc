@@ -62,6 +62,7 @@ void run_preflight(const CommonOptions& options, const recovery::JobOptions& job
       admin::kMonitorCapability, [&] { return store::list_session_labels(options.connection); }));
   const admin::AgentAdvertisement own = describe_own_process(connection, options);
   admin::measure_read_speeds(backend, preflight);
+  admin::measure_journals(backend, filesystem, preflight);
   const double cpu_speed =
       admin::measure_cpu_speed(backend.runtime, std::min(own.thread_count, own.core_count));
   ReadinessReport report{admin::assess_deployment(std::move(preflight), own, agents, cpu_speed),

@@ -47,10 +47,11 @@ std::string format_time_rows(const admin::Preflight& preflight, uint32_t thread_
   const std::string durations =
       fmt::format("roughly {} with device access and {} without", format_estimate(host_count, with_devices),
                   format_estimate(host_count, {}));
-  if (host_count == 1) return format_row("time", durations);
-  return format_rows(
-      "time", {durations + ",", fmt::format("with agents on all {} storage servers; {} with none", host_count,
-                                            format_estimate(1, {}))});
+  if (host_count == 1) return format_rows("time", {durations, describe_assumed_damage(preflight)});
+  return format_rows("time", {durations + ",",
+                              fmt::format("with agents on all {} storage servers; {} with none", host_count,
+                                          format_estimate(1, {})),
+                              describe_assumed_damage(preflight)});
 }
 
 }  // namespace
@@ -59,6 +60,10 @@ std::string format_rows(std::string_view label, const std::vector<std::string>& 
   std::string text;
   for (const std::string& line : lines) text += format_row(text.empty() ? label : "", line);
   return text;
+}
+
+std::string describe_assumed_damage(const admin::Preflight& preflight) {
+  return fmt::format("(if the repair rewrites {} objects)", format_count(preflight.count_assumed_changes()));
 }
 
 std::string format_first_names(std::span<const std::string> names) {

@@ -19,4 +19,7 @@ std::vector<std::string> describe_slow_hosts(std::span<const admin::SlowHost> ho
 // process: `thread_count`.
 std::string format_preflight(const admin::Preflight& preflight, uint32_t thread_count);
 
+// The line that follows a time estimate.
+std::string describe_assumed_damage(const admin::Preflight& preflight);
+
 }  // namespace nsrebuild::cli

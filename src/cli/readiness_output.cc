@@ -93,6 +93,7 @@ std::string format_time_rows(const admin::Readiness& readiness) {
     lines.push_back(fmt::format("{} with an agent and device access on every storage server",
                                 format_duration(readiness.best_seconds)));
   }
+  lines.push_back(describe_assumed_damage(readiness.preflight));
   return format_rows("time", lines);
 }
 
@@ -148,6 +149,7 @@ Json make_readiness_json(const ReadinessReport& report) {
                    {"newest_backup", report.newest_backup ? Json(report.newest_backup->get_id()) : Json()},
                    {"servers", Json::array()},
                    {"slow_servers", Json::array()},
+                   {"assumed_changed_objects", preflight.count_assumed_changes()},
                    {"estimated_seconds", readiness.seconds},
                    {"known_format_seconds", readiness.known_format_seconds},
                    {"best_seconds", readiness.best_seconds}};

@@ -8,11 +8,15 @@
 #include <string>
 
 #include "job/recovery_job.h"
+#include "recovery/pg_counter_changes.h"
 #include "scan/pool_state.h"
 
 namespace nsrebuild::recovery {
 
 scan::PoolStates query_pool_states(const job::Backend& backend, const evidence::Settings& settings);
+
+// The counters of the PGs before the scan, or at the last comparison since.
+FilesystemCounters read_scan_counters(engine::Coordinator& coordinator);
 
 // Records the PG versions, unless an earlier call has. Then runs `read_filesystem`, which includes the scan,
 // `check_scan`, and require_no_outside_write. The checks also run if a stage has

@@ -1,9 +1,5 @@
 #include "recovery/pg_counter_changes.h"
 
-#include <mutex>
-
-#include "engine/concurrency.h"
-
 namespace nsrebuild::recovery {
 namespace {
 
@@ -14,23 +10,16 @@ store::PgCounters get_pg_counters(const store::PoolCounters& pool, uint32_t pg_i
 
 }  // namespace
 
-FilesystemCounters query_filesystem_counters(const job::RecoveryJob& job) {
-  const evidence::Settings& settings = job.get_parameters().settings;
-  std::vector<store::PoolId> pools(settings.data_pools.begin(), settings.data_pools.end());
-  pools.push_back(settings.metadata_pool);
+FilesystemCounters collect_counters(const scan::PoolSurveys& surveys) {
   FilesystemCounters counters;
-  std::mutex mutex;
-  std::vector<std::function<void()>> queries;
-  queries.reserve(pools.size());
-  for (const store::PoolId pool : pools) {
-    queries.emplace_back([&, pool] {
-      std::optional<store::PoolCounters> result = job.get_backend().cluster.query_pg_counters(pool, {});
-      const std::lock_guard lock(mutex);
-      if (result) counters[pool] = std::move(*result);
-    });
+  for (const auto& [pool, survey] : surveys) {
+    if (survey.counters) counters[pool] = *survey.counters;
   }
-  engine::run_concurrently(job.get_backend().runtime, queries);
   return counters;
+}
+
+bool are_current(const FilesystemCounters& counters) {
+  return std::ranges::all_of(counters, [](const auto& entry) { return entry.second.is_current; });
 }
 
 CounterChanges update_counters(store::PoolCounters& recorded, const store::PoolCounters& current,

@@ -2,8 +2,7 @@
 // PG's last_user_version or begins a new interval. See journal/bug-unversioned-pg-changes.md.
 #pragma once
 
-#include "job/recovery_job.h"
-#include "store/pg_counters.h"
+#include "scan/pg_survey.h"
 
 namespace nsrebuild::recovery {
 
@@ -12,7 +11,9 @@ constexpr char kReportWaitReason[] = "ceph-mgr to update the statistics of the P
 // Omits a pool in which each change raises a PG's version.
 using FilesystemCounters = std::map<store::PoolId, store::PoolCounters>;
 
-FilesystemCounters query_filesystem_counters(const job::RecoveryJob& job);
+FilesystemCounters collect_counters(const scan::PoolSurveys& surveys);
+// Whether none of them is from ceph-mgr.
+bool are_current(const FilesystemCounters& counters);
 
 enum class CounterScope : uint8_t {
   kAllChanges,

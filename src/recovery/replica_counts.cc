@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include "admin/pool_conditions.h"
+#include "base/shortcuts.h"
 #include "engine/groups.h"
 #include "job/own_writes.h"
-#include "recovery/pg_counter_changes.h"
+#include "recovery/outside_writes.h"
 #include "scan/manifest.h"
 #include "scan/pool_state.h"
 #include "scan/scan_counts.h"
@@ -17,8 +18,7 @@ namespace {
 
 constexpr char kStageName[] = "count_replica_keys";
 constexpr Dataset<std::string> kOmissionsDataset{"omitted_dentries"};
-// An OSD reports to ceph-mgr every 5 s by default.
-constexpr int kMaxReportPollCount = 20;
+constexpr std::chrono::seconds kReportMargin{15};  // Beyond mgr_stats_period.
 constexpr std::chrono::seconds kReportPollInterval{1};
 constexpr size_t kMaxDescribedCount = 10;
 
@@ -70,6 +70,20 @@ std::vector<uint64_t> read_listed_counts(engine::DatasetReader& datasets, store:
 
 uint64_t count_listable_objects(const store::PgCounters& pg) { return pg.object_count + pg.whiteout_count; }
 
+// Whether `pools` has exact counts of all scanned PGs, with the sum `listed_object_count`.
+bool is_total_equal(const FilesystemCounters& pools, const scan::PoolStates& scanned_states,
+                    uint64_t listed_object_count) {
+  uint64_t object_count = 0;
+  for (const auto& [pool, counters] : pools) {
+    if (counters.pgs.size() != scanned_states.at(pool).pgs.size()) return false;
+    for (const auto& [index, pg] : counters.pgs) {
+      if (pg.is_uncertain) return false;
+      object_count += count_listable_objects(pg);
+    }
+  }
+  return object_count == listed_object_count;
+}
+
 // Removes from `counters` the PGs that have had all of their objects listed, or may have gained objects since
 // `scanned`. Returns the indexes of the others.
 std::vector<uint32_t> keep_incomplete_pgs(store::Cluster& cluster, store::PoolId pool,
@@ -82,13 +96,18 @@ std::vector<uint32_t> keep_incomplete_pgs(store::Cluster& cluster, store::PoolId
            count_listable_objects(pg) <= listed_counts[index];
   });
   if (counters.pgs.empty()) return {};
-  const std::vector<uint64_t> versions = cluster.query_pg_versions(pool);
-  std::erase_if(counters.pgs, [&](const auto& entry) {
-    return versions.size() != scanned.pgs.size() || versions[entry.first] != scanned.pgs[entry.first].version;
-  });
+  store::PgVersionQuery query{pool, cluster.get_pool(pool).pg_count};
+  if (query.pg_count != scanned.pgs.size()) counters.pgs.clear();
+  for (const auto& [index, pg] : counters.pgs) query.pg_indices.push_back(index);
   std::vector<uint32_t> pg_indexes;
-  pg_indexes.reserve(counters.pgs.size());
-  for (const auto& [index, pg] : counters.pgs) pg_indexes.push_back(index);
+  for (auto index = query.pg_indices.begin(); const uint64_t version : cluster.read_pg_versions(query)) {
+    if (version == scanned.pgs[*index].version) {
+      pg_indexes.push_back(*index);
+    } else {
+      counters.pgs.erase(*index);
+    }
+    ++index;
+  }
   return pg_indexes;
 }
 
@@ -120,17 +139,11 @@ OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job:
   const scan::PoolStates scanned_states =
       deserialize<scan::PoolBaseline>(coordinator.get_value(job::kScanBaselineValue).value()).states;
   store::Cluster& cluster = job.get_backend().cluster;
-  FilesystemCounters pools = query_filesystem_counters(job);
-  uint64_t counted_object_count = 0;
-  bool are_all_counted = true;
-  for (const auto& [pool, counters] : pools) {
-    are_all_counted &= counters.pgs.size() == scanned_states.at(pool).pgs.size();
-    for (const auto& [index, pg] : counters.pgs) {
-      counted_object_count += count_listable_objects(pg);
-      are_all_counted &= !pg.is_uncertain;
-    }
-  }
-  const bool has_equal_total = are_all_counted && counted_object_count == listed_object_count;
+  FilesystemCounters pools = read_scan_counters(coordinator);
+  if (!are_shortcuts_enabled() || !are_current(pools) ||
+      !is_total_equal(pools, scanned_states, listed_object_count))
+    pools = collect_counters(admin::make_pg_surveyor(coordinator, job, "check").survey_pools({}));
+  const bool has_equal_total = is_total_equal(pools, scanned_states, listed_object_count);
   if (has_equal_total) pools.clear();
 
   std::vector<std::string> omissions;
@@ -144,7 +157,10 @@ OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job:
     for (int poll_count = 0;; ++poll_count) {
       const std::vector<uint32_t> pg_indexes =
           keep_incomplete_pgs(cluster, pool, scanned, listed_counts, counters);
-      if (pg_indexes.empty() || counters.is_current || poll_count == kMaxReportPollCount) break;
+      if (pg_indexes.empty() || counters.is_current) break;
+      const auto waited_time = poll_count * kReportPollInterval;
+      if (waited_time > kReportMargin && waited_time >= kReportMargin + cluster.query_statistics_period())
+        break;
       if (poll_count > 0) coordinator.wait_with_reason(kReportWaitReason, kReportPollInterval);
       counters = cluster.query_pg_counters(pool, pg_indexes).value();
     }

@@ -385,7 +385,9 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   start_device_readers(backend, filesystem, options);
   admin::Preflight preflight;
   try {
-    preflight = admin::run_preflight(backend, filesystem, state_pool_name);
+    // A scrub error must be found before an unfinished job is replaced.
+    const bool defers_scrub_check = !previous || job::is_final_phase(previous->phase);
+    preflight = admin::run_preflight(backend, filesystem, state_pool_name, defers_scrub_check);
   } catch (const admin::InconsistentPgsError& error) {
     if (previous) error.store_refusal(previous->job);
     throw;

@@ -55,8 +55,8 @@ Outcome drive_verification(engine::Coordinator& coordinator, const job::Backend&
   if (baseline.states.empty()) return outcome;
   const scan::PoolStates states = memoize_states("final_pool_states");
   if (scan::list_changed_pgs(baseline.states, states).empty()) return outcome;
-  const scan::PoolComparison comparison(coordinator, backend.cluster, add_clone_traces(backend, settings),
-                                        "verify", states);
+  const scan::PoolComparison comparison(coordinator, backend.cluster, backend.runtime,
+                                        add_clone_traces(backend, settings), "verify", states);
   outcome.change = scan::read_first_change(
       coordinator, comparison.list_changed_objects(baseline, baseline.states, scan_options));
   return outcome;

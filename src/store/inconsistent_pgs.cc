@@ -45,48 +45,84 @@ std::set<std::string> query_monitors(RadosClient& client, PoolId pool) {
   return pg_ids;
 }
 
-std::set<std::string> query_primaries(RadosClient& client, const PoolInfo& pool) {
-  librados::IoCtx& io_context = client.get_io_context(pool.id, "");
+std::set<std::string> query_scrub_results(RadosClient& client, PoolId pool, uint32_t pg_count,
+                                          std::span<const uint32_t> pg_indexes) {
+  librados::IoCtx& io_context = client.get_io_context(pool, "");
   std::set<std::string> pg_ids;
   std::deque<PendingQuery> pending;
-  for (uint32_t next_index = 0; next_index < pool.pg_count || !pending.empty(); pending.pop_front()) {
-    for (; next_index < pool.pg_count && pending.size() < kMaxPendingCount; ++next_index) {
+  for (uint32_t next_index = 0; next_index < pg_indexes.size() || !pending.empty(); pending.pop_front()) {
+    for (; next_index < pg_indexes.size() && pending.size() < kMaxPendingCount; ++next_index) {
       PendingQuery& query = pending.emplace_back();
-      query.pg_index = next_index;
+      query.pg_index = pg_indexes[next_index];
       librados::PlacementGroup pg;
-      pg.parse(format_pg_id(pool.id, next_index).c_str());
+      pg.parse(format_pg_id(pool, query.pg_index).c_str());
       query.completion.start_operation(io_context, [&](librados::AioCompletion* completion) {
         return client.get_rados().get_inconsistent_objects(pg, {}, 1, completion, &query.objects,
                                                            &query.interval);
       });
     }
     PendingQuery& query = pending.front();
-    const std::string pg_id = format_pg_id(pool.id, query.pg_index);
+    const std::string pg_id = format_pg_id(pool, query.pg_index);
     // ENOENT: the primary has no scrub results. A PG that does not answer must not stop writes to the others.
     const int error_number = query.completion.wait_for_result();
     if (error_number != 0 && error_number != ENOENT && error_number != ETIMEDOUT) {
-      client.throw_osd_error(error_number, "read", "the scrub results of PG " + pg_id, pool.id,
-                             compute_pg_range(query.pg_index, pool.pg_count).first);
+      client.throw_osd_error(error_number, "read", "the scrub results of PG " + pg_id, pool,
+                             compute_pg_range(query.pg_index, pg_count).first);
     }
     if (!query.objects.empty()) pg_ids.insert(pg_id);
   }
   return pg_ids;
 }
 
-}  // namespace
-
-std::set<std::string> list_inconsistent_pgs(RadosClient& client, const PoolInfo& pool,
-                                            std::set<std::string> pg_ids) {
-  for (const PgStats& pg : query_pg_stats(client, pool.id).value_or(std::vector<PgStats>())) {
-    if (pg.has_last_scrub_failed || pg.state.find("inconsistent") != std::string::npos) {
+// Adds the PGs that ceph-mgr reports as inconsistent, and removes those whose last scrub was deep and clean.
+void apply_manager_stats(RadosClient& client, PoolId pool, std::set<std::string>& pg_ids) {
+  for (const PgStats& pg : query_pg_stats(client, pool).value_or(std::vector<PgStats>())) {
+    if (pg.is_inconsistent()) {
       pg_ids.insert(pg.pg_id);
     } else if (pg.is_last_scrub_deep) {
       pg_ids.erase(pg.pg_id);
     }
   }
+}
+
+}  // namespace
+
+std::set<std::string> list_inconsistent_pgs(RadosClient& client, const PoolInfo& pool,
+                                            std::set<std::string> pg_ids) {
+  apply_manager_stats(client, pool.id, pg_ids);
   pg_ids.merge(query_monitors(client, pool.id));
-  pg_ids.merge(query_primaries(client, pool));
+  pg_ids.merge(
+      query_scrub_results(client, pool.id, pool.pg_count, list_pg_indices_by_position(pool.pg_count)));
   return pg_ids;
+}
+
+std::set<std::string> list_reported_inconsistent_pgs(RadosClient& client, PoolId pool, bool queries_manager) {
+  std::set<std::string> pg_ids;
+  if (queries_manager) apply_manager_stats(client, pool, pg_ids);
+  pg_ids.merge(query_monitors(client, pool));
+  return pg_ids;
+}
+
+PrimaryReport query_primaries(RadosClient& client, const PrimaryQuery& query) {
+  PrimaryReport report;
+  if (query.reads_scrub_results)
+    report.inconsistent_pg_ids = query_scrub_results(client, query.pool, query.pg_count, query.pg_indexes);
+  if (!query.reads_statistics) return report;
+  std::optional<std::vector<PgStats>> pgs;
+  try {
+    pgs = query_primary_stats(client, query.pool, query.pg_indexes);
+  } catch (const StoreError& error) {
+    // As for the scrub results. ceph-mgr has the last state of such a PG.
+    if (!query.reads_scrub_results || error.get_error_number() != ETIMEDOUT) throw;
+  }
+  if (!pgs) return report;
+  report.has_statistics = true;
+  for (const PgStats& pg : *pgs) {
+    report.counters[pg.pg_index] = pg.counters;
+    report.intervals[pg.pg_index] = pg.interval;
+    if (pg.is_inconsistent()) report.inconsistent_pg_ids.insert(pg.pg_id);
+  }
+  return report;
 }
 
 }  // namespace nsrebuild::store

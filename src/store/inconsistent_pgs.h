@@ -1,4 +1,4 @@
-// See Cluster::list_inconsistent_pgs.
+// See the methods of Cluster with these names.
 #pragma once
 
 #include "store/cluster.h"
@@ -8,5 +8,7 @@ namespace nsrebuild::store {
 
 std::set<std::string> list_inconsistent_pgs(RadosClient& client, const PoolInfo& pool,
                                             std::set<std::string> pg_ids);
+std::set<std::string> list_reported_inconsistent_pgs(RadosClient& client, PoolId pool, bool queries_manager);
+PrimaryReport query_primaries(RadosClient& client, const PrimaryQuery& query);
 
 }  // namespace nsrebuild::store

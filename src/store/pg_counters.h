@@ -1,12 +1,19 @@
 // The counters that the OSDs keep for each PG. They show the changes that leave a PG's version as it is.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 
 #include "base/serialize.h"
 
 namespace nsrebuild::store {
+
+// Up to this many PGs of a pool, one process queries their primaries and not ceph-mgr. A primary's reply is
+// ten times the size of a PG's entry in the list of ceph-mgr.
+constexpr size_t kMaxPreferredQueryCount = 1024;
+
+constexpr std::chrono::seconds kDefaultStatisticsPeriod{5};
 
 struct PgCounters {
   // The counts are estimates, as after a split or `mark_unfound_lost`, or the PG has unfound objects.

@@ -1,5 +1,6 @@
 #include "store/pg_stats.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <numeric>
@@ -12,8 +13,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-// A primary's reply is ten times the size of a PG's entry in the list of ceph-mgr.
-constexpr size_t kMaxPreferredQueryCount = 1024;
 constexpr size_t kMaxQueryThreadCount = 32;
 
 PgCounters parse_counters(const Json& pg) {
@@ -35,8 +34,10 @@ PgStats parse_pg_stats(const Json& pg) {
   const std::string deep_stamp = pg.at("last_deep_scrub_stamp");
   const std::string clean_stamp = pg.at("last_clean_scrub_stamp");
   const std::string last_stamp = std::max(deep_stamp, pg.at("last_scrub_stamp").get<std::string>());
+  const std::string pg_id = pg.at("pgid");
   // A PG whose primary has not reported has made-up stamps.
-  return {.pg_id = pg.at("pgid"),
+  return {.pg_id = pg_id,
+          .pg_index = static_cast<uint32_t>(std::stoul(pg_id.substr(pg_id.find('.') + 1), nullptr, 16)),
           .state = pg.at("state"),
           .unfound_object_count = pg.at("stat_sum").at("num_objects_unfound"),
           .has_last_scrub_failed = clean_stamp < last_stamp,
@@ -44,9 +45,10 @@ PgStats parse_pg_stats(const Json& pg) {
           .counters = parse_counters(pg)};
 }
 
-// Omits a PG whose primary refuses the query. Returns nullopt without the OSD capability `allow *`.
-std::optional<std::vector<PgStats>> query_primaries(RadosClient& client, PoolId pool,
-                                                    std::span<const uint32_t> pg_indexes) {
+}  // namespace
+
+std::optional<std::vector<PgStats>> query_primary_stats(RadosClient& client, PoolId pool,
+                                                        std::span<const uint32_t> pg_indexes) {
   std::vector<PgStats> pgs(pg_indexes.size());
   std::atomic<bool> is_permitted = true;
   const auto query_pg = [&](size_t index) {
@@ -60,16 +62,16 @@ std::optional<std::vector<PgStats>> query_primaries(RadosClient& client, PoolId 
       throw StoreError(fmt::format("PG {} did not answer a query of its statistics", pg_id), ETIMEDOUT);
     }
     if (result != 0) return;
-    Json stats = parse_ceph_json(output.to_str()).at("info").at("stats");
-    stats["pgid"] = pg_id;
-    pgs[index] = parse_pg_stats(stats);
+    Json reply = parse_ceph_json(output.to_str());
+    Json& info = reply.at("info");
+    info.at("stats")["pgid"] = pg_id;
+    pgs[index] = parse_pg_stats(info.at("stats"));
+    pgs[index].interval = {info.at("history").at("same_interval_since"), reply.at("epoch")};
   };
   run_commands_concurrently(pgs.size(), query_pg, kMaxQueryThreadCount);
   std::erase_if(pgs, [](const PgStats& pg) { return pg.pg_id.empty(); });
   return is_permitted ? std::optional(std::move(pgs)) : std::nullopt;
 }
-
-}  // namespace
 
 std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId pool,
                                                    bool waits_for_overdue_reply) {
@@ -90,6 +92,19 @@ std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId p
   return reply.value("pg_ready", false) ? std::optional(std::move(pgs)) : std::nullopt;
 }
 
+// ceph-mgr gives its own value to the OSDs, and only it knows one from its ceph.conf.
+std::chrono::seconds query_statistics_period(RadosClient& client) {
+  const std::string name = client.run_monitor_query({{"prefix", "mgr stat"}}).value("active_name", "");
+  if (name.empty()) return kDefaultStatisticsPeriod;
+  const std::optional<CommandReply> reply = client.run_manager_command(
+      {{"prefix", "config show"}, {"who", "mgr." + name}, {"key", "mgr_stats_period"}},
+      /*waits_for_overdue_reply=*/false);
+  uint32_t seconds = 0;
+  if (!reply || reply->result != 0 || !absl::SimpleAtoi(reply->output, &seconds))
+    return kDefaultStatisticsPeriod;
+  return std::max(std::chrono::seconds(seconds), kDefaultStatisticsPeriod);
+}
+
 PoolCounters query_pg_counters(RadosClient& client, const PoolInfo& pool,
                                std::span<const uint32_t> pg_indexes) {
   std::vector<uint32_t> all_indexes(pg_indexes.empty() ? pool.pg_count : 0);
@@ -98,15 +113,14 @@ PoolCounters query_pg_counters(RadosClient& client, const PoolInfo& pool,
   const bool prefers_primaries = pg_indexes.size() <= kMaxPreferredQueryCount;
   std::optional<std::vector<PgStats>> pgs;
   PoolCounters counters;
-  if (prefers_primaries) pgs = query_primaries(client, pool.id, pg_indexes);
+  if (prefers_primaries) pgs = query_primary_stats(client, pool.id, pg_indexes);
   if (!pgs) {
     pgs = query_pg_stats(client, pool.id, /*waits_for_overdue_reply=*/false);
     counters.is_current = !pgs;
   }
-  if (!pgs && !prefers_primaries) pgs = query_primaries(client, pool.id, pg_indexes);
+  if (!pgs && !prefers_primaries) pgs = query_primary_stats(client, pool.id, pg_indexes);
   for (const PgStats& pg : pgs.value_or(std::vector<PgStats>())) {
-    const uint32_t index = std::stoul(pg.pg_id.substr(pg.pg_id.find('.') + 1), nullptr, 16);
-    if (std::ranges::binary_search(pg_indexes, index)) counters.pgs[index] = pg.counters;
+    if (std::ranges::binary_search(pg_indexes, pg.pg_index)) counters.pgs[pg.pg_index] = pg.counters;
   }
   return counters;
 }

@@ -255,6 +255,31 @@ const Stage& DriverRun::complete_stage(StageSpec spec, const Stage* stage) {
   return *stage;
 }
 
+const Stage& DriverRun::complete_filter_stage(const StageSpec& spec) {
+  const Capacity capacity = wait_for_workers();
+  std::vector<TaskSpec> tasks;
+  std::vector<TaskInput> inputs;
+  for (const std::string& dataset : spec.inputs) {
+    std::map<uint32_t, std::vector<RunInfo>> runs_by_origin;
+    for (RunInfo& run : resolve_runs({&dataset, 1})) runs_by_origin[run.origin].push_back(std::move(run));
+    for (const auto& [origin, runs] : runs_by_origin) {
+      for (size_t index = 0; const RunSequence& sequence : build_all_sequences(runs)) {
+        if (index++ % capacity.max_fan_in == 0) {
+          tasks.push_back({.preferred_host = capacity.grid->find_origin_host(origin),
+                           .description = fmt::format("filter of {}", dataset)});
+          inputs.push_back({dataset});
+        }
+        for (const RunInfo* run : sequence) inputs.back().range_runs[dataset].push_back(*run);
+      }
+    }
+  }
+  const Stage& stage = start_stage({.name = spec.name, .tasks = std::move(tasks)});
+  execute_stage(
+      stage, {.function = spec.function, .parameters = spec.parameters, .outputs = spec.outputs},
+      {.get_task_parameters = [&](const TaskRange& range) { return serialize(inputs[range.task_index]); }});
+  return stage;
+}
+
 void DriverRun::merge_for_one_reader(std::span<const std::string> datasets) {
   // Most reads by the driver need no worker.
   if (resolve_runs(datasets).size() <= 1) return;

@@ -170,6 +170,10 @@ StageResult DriverRun::run_stage(StageSpec spec) {
   check_interruption();
   progress_label_ = spec.progress_label;
   const Stage* stage = catalog_.find_stage(spec.name);
+  if (spec.divides_inputs_by_host) {
+    if (stage != nullptr) throw Error(fmt::format("internal error: stage {} cannot be resumed", spec.name));
+    stage = &complete_filter_stage(spec);
+  }
   if (stage == nullptr || !stage->is_complete()) stage = &complete_stage(std::move(spec), stage);
   visible_stages_.insert(stage->index);
   return stage->result;

@@ -88,6 +88,8 @@ class DriverRun : public Coordinator {
   SharedRuns load_runs(std::string_view dataset);
   // `stage` is null if it has not started.
   const Stage& complete_stage(StageSpec spec, const Stage* stage);
+  // For StageSpec::divides_inputs_by_host.
+  const Stage& complete_filter_stage(const StageSpec& spec);
   void execute_stage(const Stage& stage, StageDescriptor descriptor, StageLaunch launch);
   // Sets the fields of `launch` that give the descriptor to the workers.
   void store_descriptor(StageDescriptor descriptor, uint64_t task_count, StageLaunch& launch);
