@@ -44,10 +44,12 @@ void StageSequence::run_stage_during(const Stage& stage, const std::function<voi
   add_result(result);
 }
 
-void StageSequence::merge_inputs(const Stage& stage) {
+std::unique_ptr<engine::Branch> StageSequence::prepare_inputs(const Stage& stage,
+                                                              engine::DatasetNames side_inputs) {
   engine::StageSpec spec = make_spec(stage);
-  spec.side_inputs.clear();
-  runner_.merge_inputs(spec);
+  spec.side_inputs = std::move(side_inputs);
+  return runner_.start_branch(
+      [spec = std::move(spec)](engine::Coordinator& runner) { runner.merge_inputs(spec); });
 }
 
 void StageSequence::run_stage_if_needed(const Stage& stage) {

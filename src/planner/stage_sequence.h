@@ -29,8 +29,9 @@ class StageSequence {
   void run_stage_if_needed(const Stage& stage);
   // Runs `stage` in a branch while `body` runs. Neither sees the other's datasets.
   void run_stage_during(const Stage& stage, const std::function<void()>& body);
-  // Merges what the inputs of `stage` have so far.
-  void merge_inputs(const Stage& stage);
+  // Starts to merge what the inputs of `stage` have so far, and to broadcast `side_inputs`.
+  [[nodiscard]] std::unique_ptr<engine::Branch> prepare_inputs(const Stage& stage,
+                                                               engine::DatasetNames side_inputs = {});
 
   const engine::StageResult& get_totals() const { return totals_; }
   uint64_t get_counter(std::string_view name) const { return get_count(totals_.counters, name); }

@@ -22,6 +22,11 @@ bool is_read_by_range(const StageSpec& spec, const std::string& dataset) {
   return absl::c_linear_search(spec.inputs, dataset) || absl::c_linear_search(spec.joined_inputs, dataset);
 }
 
+bool is_broadcast_input(const StageSpec& spec, const std::string& dataset, const std::vector<RunInfo>& runs,
+                        uint64_t task_count, const Capacity& capacity) {
+  return !is_read_by_range(spec, dataset) && should_broadcast(runs, task_count, capacity);
+}
+
 }  // namespace
 
 Capacity DriverRun::wait_for_workers() {
@@ -173,7 +178,15 @@ void DriverRun::merge_stage_inputs(const StageSpec& spec) {
 void DriverRun::merge_inputs(const StageSpec& spec) {
   const auto lock = executor_.lock_state();
   progress_label_ = spec.progress_label;
-  if (catalog_.find_stage(spec.name) == nullptr) merge_stage_inputs(spec);
+  if (catalog_.find_stage(spec.name) != nullptr) return;
+  merge_stage_inputs(spec);
+  // A branch can so prepare the broadcasts of a later stage.
+  const Capacity capacity = wait_for_workers();
+  const uint64_t task_count = estimate_work(spec, capacity).task_count;
+  for (const std::string& dataset : spec.side_inputs) {
+    const std::vector<RunInfo> runs = resolve_runs({&dataset, 1});
+    if (is_broadcast_input(spec, dataset, runs, task_count, capacity)) broadcast_runs(runs, capacity);
+  }
 }
 
 std::shared_ptr<const Broadcast> DriverRun::broadcast_runs(const std::vector<RunInfo>& runs,
@@ -211,7 +224,7 @@ const Stage& DriverRun::complete_stage(StageSpec spec, const Stage* stage) {
   std::map<std::string, std::shared_ptr<const Broadcast>> broadcasts;
   for (const std::string& dataset : spec.side_inputs) {
     std::vector<RunInfo> runs = resolve_runs({&dataset, 1});
-    if (auto broadcast = !is_read_by_range(spec, dataset) && should_broadcast(runs, work.task_count, capacity)
+    if (auto broadcast = is_broadcast_input(spec, dataset, runs, work.task_count, capacity)
                              ? broadcast_runs(runs, capacity)
                              : nullptr) {
       broadcasts[dataset] = std::move(broadcast);
