@@ -17,10 +17,11 @@ using NameReadTest = FindingTest;
 TEST_F(NameReadTest, NamesThatNeedNoReadDoNotSplitTheReadsOfADirfrag) {
   if (!are_shortcuts_enabled()) GTEST_SKIP() << "without the name filter, every name needs a read";
   constexpr int kRestoredNameCount = 9000;  // More than one batch of names.
+  // Names sort by their length first.
   fs.add_file(directory_c, "a");
-  fs.add_file(directory_c, "z");
+  fs.add_file(directory_c, "zzzzzzzz");
   fs.write_backtrace(kDataPool, file, {{directory_c, "a", 120}, {kRoot, "c", 100}});
-  fs.write_backtrace(kDataPool, nested, {{directory_c, "z", 120}, {kRoot, "c", 100}});
+  fs.write_backtrace(kDataPool, nested, {{directory_c, "zzzzzzzz", 120}, {kRoot, "c", 100}});
   for (int index = 0; index < kRestoredNameCount; ++index) {
     const std::string name = fmt::format("m{}", index);
     fs.add_file(directory_c, name);
@@ -37,7 +38,7 @@ TEST_F(NameReadTest, NamesThatNeedNoReadDoNotSplitTheReadsOfADirfrag) {
   const job::RecoveryJob job = recovery::start_job({store, fs.get_cluster()}, {"cephfs"}, {.restart = true});
   recovery::run_request(job, {recovery::RequestKind::kPlan}, {});
   EXPECT_EQ(job.read_plan_summary()->finding_counts.at(Finding::kNameCollision), 2);
-  EXPECT_THAT(key_lists.at(0), ::testing::IsSupersetOf({"a_head", "z_head"}));
+  EXPECT_THAT(key_lists.at(0), ::testing::IsSupersetOf({"a_head", "zzzzzzzz_head"}));
 }
 
 // Has one row for each inode in each dataset, and records the inodes of each lookup.
