@@ -14,6 +14,14 @@ double get_seconds(Duration duration) { return std::chrono::duration<double>(dur
 
 }  // namespace
 
+// The tolerance keeps a host with little work near 1.
+double HostSpeeds::get_slowdown(const std::string& host) const {
+  const auto found = times_.find(host);
+  if (found == times_.end()) return 1;
+  return (found->second.busy_seconds + kToleratedSeconds) /
+         (found->second.expected_seconds + kToleratedSeconds);
+}
+
 void HostSpeeds::add_stage(std::span<const HostWork> shares) {
   std::vector<double> task_seconds;
   for (const HostWork& share : shares) {

@@ -23,6 +23,8 @@ class HostSpeeds {
  public:
   void add_stage(std::span<const HostWork> shares);
   const HostNames& get_slow_hosts() const { return slow_hosts_; }
+  // The time that `host` has needed, relative to the median host. 1 if it is unknown.
+  double get_slowdown(const std::string& host) const;
 
  private:
   struct Times {

@@ -188,12 +188,14 @@ void Scheduler::update_device_hosts(Duration now) {
 }
 
 // Lists each worker's first idle thread, then each one's second, and so on: work spreads over the hosts.
+// Faster hosts come first, since a stage of few tasks waits for each of them.
 std::vector<WorkerState*> Scheduler::list_idle_threads(WorkerId preferred_worker, Duration now) {
   const bool has_agent = has_working_agent(now);
   const bool has_working_worker = has_agent || absl::c_any_of(table_.workers, [&](const auto& entry) {
                                     return is_working(entry.second, now);
                                   });
-  std::vector<std::pair<size_t, WorkerState*>> threads;  // The load that each thread would add to.
+  // The load that each thread would add to, and the slowdown of its host.
+  std::vector<std::pair<std::pair<size_t, double>, WorkerState*>> threads;
   for (auto& [id, worker] : table_.workers) {
     const bool is_preferred = id == preferred_worker;
     if (!worker.is_usable() || now < worker.retry_time || worker.has_missed_ping(now) ||
@@ -203,13 +205,16 @@ std::vector<WorkerState*> Scheduler::list_idle_threads(WorkerId preferred_worker
     size_t max_load = worker.info.thread_count;
     if (has_working_worker && worker.health.is_stalled())
       max_load = std::min<size_t>(max_load, worker.blocked_thread_count + 1);
-    for (size_t load = worker.count_busy_threads(); load < max_load; ++load)
-      threads.emplace_back(is_preferred && load == worker.count_busy_threads() ? 0 : load + 1, &worker);
+    for (size_t load = worker.count_busy_threads(); load < max_load; ++load) {
+      threads.push_back({{is_preferred && load == worker.count_busy_threads() ? 0 : load + 1,
+                          table_.speeds.get_slowdown(worker.info.host)},
+                         &worker});
+    }
   }
   std::ranges::stable_sort(threads, {}, [](const auto& thread) { return thread.first; });
   std::vector<WorkerState*> idle_threads;
   idle_threads.reserve(threads.size());
-  for (const auto& [load, worker] : threads) idle_threads.push_back(worker);
+  for (const auto& [priority, worker] : threads) idle_threads.push_back(worker);
   return idle_threads;
 }
 
