@@ -40,6 +40,25 @@ Real Ceph 16.2.15 on one loaded machine, with 4 threads: 960,000 files and four 
 
 The audit logs were equal. The cost is one more read of each long journal, which a single thread pays in full.
 
+On 64 one-core hosts with four journals of 110 MB, one run each, with other changes to the scan in the second. Both gave the same tree.
+
+| Seconds | Before | After |
+|---|---|---|
+| The search for clients | 3.0 | 1.2 |
+| `outline_journals`, beside the scan | | 0.3 |
+| `scan_journals` | 6.8 | 2.0 |
+| `scan_metablobs` | | 1.1 |
+| From the end of `scan` to the last evidence | 6.8 | 3.2, as the merges beside it |
+
+The pass in order costs 2 µs of CPU time per entry here, against 7 µs for the other two stages together. At 840,000 entries, on a core that also merges, it should again be the longer branch, by about 3 s.
+Nothing copies it any more, so the scheduler now gives the tasks of a small stage to the hosts that have been fastest. That was only simulated.
+
+## Not built
+
+- **The pass in order beside the scan.** It would need the scan's list of objects in advance, and a way to discard a stage. It could gain those 3 s.
+- **The search for clients beside the scan.** A client that only a journal names could then write during the scan, and stop the job.
+- **Shorter barriers.** A stage with next to no work takes 0.1 s on those 64 hosts: one notification each way, and one write of the outputs. Before the seal, the log is written in the background.
+
 ## Wrong guesses
 
 - **"The task waits for half of its time, so reading ahead halves it."** The destroyed journals showed that the reads alone take that long.

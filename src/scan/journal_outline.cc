@@ -12,7 +12,9 @@ namespace {
 constexpr char kStageName[] = "outline_journals";
 constexpr int kIndexBits = 48;
 constexpr size_t kMaxEventBytes = 1 << 20;
-constexpr size_t kMaxLookupCount = 32;
+// The memory of one decoded outline, with a margin. A larger one is decoded only when it is due.
+constexpr uint64_t kOutlineBytes = 2 << 20;
+constexpr size_t kMaxLookupCount = 128;
 
 struct EntryOutline {
   uint64_t gap_length = 0;  // Since the end of the previous entry, or the start of the object.
@@ -182,7 +184,7 @@ ParsedStream parse_outlines(engine::TaskContext& context, const LogStream& strea
   };
   const std::unique_ptr<engine::Table> outlines = context.open_table(kJournalOutlinesDataset);
   const size_t batch_size =
-      std::clamp<uint64_t>(context.get_memory_budget() / stream.object_size, 1, kMaxLookupCount);
+      std::clamp<uint64_t>(context.get_memory_budget() / kOutlineBytes, 1, kMaxLookupCount);
   const uint64_t first_key = get_outline_key(stream.inode, 0);
   while (!indexes.empty()) {
     std::vector<uint64_t> keys;

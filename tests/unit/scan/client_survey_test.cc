@@ -79,6 +79,18 @@ TEST_F(ClientSurveyTest, LostObjectAfterASliceLosesOnlyItsEntries) {
   EXPECT_THAT(survey_client_ids(), ElementsAreArray(client_ids_));
 }
 
+// The header covers the objects from 200 to 2,000. No whole block of 64 objects is absent before the others.
+TEST_F(ClientSurveyTest, FindsTheObjectsWithinAndAroundALongHeader) {
+  for (const uint64_t index : {70, 130, 200, 1215, 1216, 2000, 2050, 2120}) {
+    add_entry(1000);
+    write_journal(index * kJournalObjectSize);
+  }
+  cephfs::JournalHeader header = cephfs::make_journal_header(kMetadataPool, 200 * kJournalObjectSize);
+  header.write_position = 2000 * kJournalObjectSize;
+  write_metadata(cephfs::format_object_name(kJournal, 0), cephfs::encode_journal_header(header));
+  EXPECT_THAT(survey_client_ids(), ElementsAreArray(client_ids_));
+}
+
 TEST_F(ClientSurveyTest, ResetInALaterSliceLeadsToTheDistantOldStream) {
   add_entry(1000);
   write_journal(1000 * kJournalObjectSize);

@@ -107,6 +107,11 @@ class JournalOutlineTest : public testing::Test, protected FilesystemBuilder {
     const evidence::Settings settings{kMetadataPool, {kDataPool}, {0, 1}};
     engine::Program program;
     register_tasks(program.functions);
+    engine::TaskFunction& function = program.functions["scan_metablobs"];
+    function = [this, body = function](engine::TaskContext& context) {
+      before_metablob_task_();
+      body(context);
+    };
     program.driver = [&](engine::Coordinator& coordinator, std::string_view) {
       if (after_survey) {
         survey_recorded_clients(coordinator, cluster, settings);
@@ -143,6 +148,7 @@ class JournalOutlineTest : public testing::Test, protected FilesystemBuilder {
       EXPECT_TRUE(actual.by_dataset[dataset] == records) << dataset;
   }
 
+  std::function<void()> before_metablob_task_ = [] {};
   std::mt19937 generator_{1};  // NOLINT: the tests are repeatable.
   uint64_t version_ = 10;
   uint32_t seconds_ = 100;
@@ -217,6 +223,14 @@ TEST_F(JournalOutlineTest, ObjectsThatChangedAfterTheSurvey) {
     write_metadata(name, data);
     remove_metadata(cephfs::format_object_name(kJournal, 11));
   });
+}
+
+TEST_F(JournalOutlineTest, EntryThatVanishesAfterItsOutlineFailsTheScan) {
+  if (!are_shortcuts_enabled()) GTEST_SKIP() << "no journal is outlined";
+  write_journal();
+  before_metablob_task_ = [&] { remove_metadata(cephfs::format_object_name(kJournal, 5)); };
+  EXPECT_THAT([&] { scan_journal([] {}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("rank 0 has changed during the scan")));
 }
 
 }  // namespace
