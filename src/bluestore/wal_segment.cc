@@ -14,6 +14,13 @@ constexpr uint64_t kOverlapBytes = 2 * kWalBlockSize;
 // A chunk of this size stays in the processor's cache while it is compressed.
 constexpr uint64_t kMaxChunkBytes = 128 << 10;
 
+// Only the data of logs, tables and base inodes is read. `name` is the part of an onode's key that starts
+// with its RADOS namespace, which '!' ends.
+bool may_be_system_object(std::string_view name) {
+  return name.starts_with("!mds") ||
+         (name.starts_with('!') && name.substr(0, 5).find('.') != std::string_view::npos);
+}
+
 }  // namespace
 
 WalSegment SegmentReplayer::replay_range(const WalRange& range, KeptGroups kept_groups, Codec codec) {
@@ -95,7 +102,9 @@ void SegmentReplayer::add_operation(const ColumnFamily& family, const WalOperati
     bytes.clear();
     return append_serialized(bytes, entry);
   }
-  if (key_class.key_space == kOnodeKeySpace) {
+  if (key_class.key_space == kOnodeKeySpace &&
+      !may_be_system_object(
+          entry.key.substr(std::min(entry.key.size(), key_class.position_offset + sizeof(uint32_t))))) {
     if (is_extent_map_key(entry.key)) return;
     entry.value = remove_extent_map(entry.value);
   }

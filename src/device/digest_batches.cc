@@ -49,13 +49,15 @@ void build_digest_batches(bluestore::PgCursor& cursor, const scan::BatchRequest&
       deadline = std::chrono::steady_clock::now() + kMaxBatchDuration;
     }
     ++batch.listed_count;
-    if (key.has_locator || object->info.is_whiteout ||
-        scan::classify_object(request.is_metadata_pool, key.rados_namespace, key.name).kind ==
-            scan::ObjectKind::kUnrecognized) {
-      continue;
-    }
+    const scan::ObjectKind kind =
+        scan::classify_object(request.is_metadata_pool, key.rados_namespace, key.name).kind;
+    if (key.has_locator || object->info.is_whiteout || kind == scan::ObjectKind::kUnrecognized) continue;
     if (const std::optional<uint64_t> digest = digest_object(cursor, *object)) {
-      append_serialized(batch.records, scan::DigestRecord{position, key.name, *digest});
+      const bool has_unchecked_data =
+          kind >= scan::ObjectKind::kBaseInode && object->info.size > 0 && !object->info.has_data_digest;
+      append_serialized(batch.records,
+                        scan::DigestRecord{position, key.name, *digest,
+                                           has_unchecked_data ? cursor.read_data_crc() : std::nullopt});
     } else {
       batch.deferred_objects.push_back({request.pool, key.rados_namespace, key.name});
     }

@@ -7,6 +7,7 @@
 #include "recovery/replica_comparison_task.h"
 #include "recovery/replica_selection.h"
 #include "scan/manifest.h"
+#include "store/placement.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -65,30 +66,60 @@ void report_unread_copies(engine::TaskContext& context) {
   }
 }
 
-void require_no_difference(engine::DatasetReader& datasets, const job::RecoveryJob& job,
-                           const std::string& dataset) {
-  uint64_t object_count = 0;
-  std::set<std::string> pg_ids;
-  std::vector<std::string> examples;
-  std::vector<admin::DifferingObject> stored_objects;
-  std::set<std::string> further_pg_ids;
-  for (auto cursor = datasets.open_cursor(dataset, {}); cursor->is_valid();
-       cursor->advance(), ++object_count) {
-    const auto [request, result] = deserialize<ComparedObject>(cursor->get_payload());
-    if (stored_objects.size() < kMaxStoredObjectCount) {
-      stored_objects.push_back({get_key_pool(cursor->get_key()), result.pg_id, request});
+// The objects whose copies differ, in bounded memory.
+class Differences {
+ public:
+  void add_object(uint64_t key, const ComparedObject& object) {
+    const auto& [request, result] = object;
+    ++object_count_;
+    if (stored_objects_.size() < kMaxStoredObjectCount) {
+      stored_objects_.push_back({get_key_pool(key), result.pg_id, request});
     } else {
-      further_pg_ids.insert(result.pg_id);
+      further_pg_ids_.insert(result.pg_id);
     }
-    if (pg_ids.insert(result.pg_id).second && examples.size() < kMaxDescribedPgCount)
-      examples.push_back(fmt::format("of {} in PG {}, {}", request.name, result.pg_id, result.difference));
+    if (pg_ids_.insert(result.pg_id).second && examples_.size() < kMaxDescribedPgCount)
+      examples_.push_back(fmt::format("of {} in PG {}, {}", request.name, result.pg_id, result.difference));
   }
-  if (pg_ids.empty()) return;
-  const std::string message =
-      fmt::format("the copies of {} objects differ ({}). Repair the PGs {}; {}", object_count,
-                  fmt::join(examples, "; "), fmt::join(pg_ids, " "), admin::kPgRepairAdvice);
-  admin::InconsistentPgsError(message, further_pg_ids, stored_objects).store_refusal(job);
-  admin::require_no_stored_refusal(job);
+
+  void require_none(const job::RecoveryJob& job) const {
+    if (pg_ids_.empty()) return;
+    const std::string message =
+        fmt::format("the copies of {} objects differ ({}). Repair the PGs {}; {}", object_count_,
+                    fmt::join(examples_, "; "), fmt::join(pg_ids_, " "), admin::kPgRepairAdvice);
+    admin::InconsistentPgsError(message, further_pg_ids_, stored_objects_).store_refusal(job);
+    admin::require_no_stored_refusal(job);
+  }
+
+ private:
+  uint64_t object_count_ = 0;
+  std::set<std::string> pg_ids_;
+  std::vector<std::string> examples_;
+  std::vector<admin::DifferingObject> stored_objects_;
+  std::set<std::string> further_pg_ids_;
+};
+
+// Copies with one digest have one version, so no write explains a difference of their data.
+void require_equal_data(engine::DatasetReader& datasets, const job::RecoveryJob& job,
+                        const store::PoolInfo& pool) {
+  Differences differences;
+  for (auto cursor = datasets.open_cursor(kDataCrcsDataset, {}); cursor->is_valid();) {
+    const uint64_t key = cursor->get_key();
+    const DataCrc first = cursor->get_record();
+    std::set<std::string> copies;
+    bool is_different = false;
+    for (; cursor->is_valid(); cursor->advance()) {
+      const DataCrc copy = cursor->get_record();
+      if (copy.name != first.name || copy.digest != first.digest) break;
+      copies.insert(fmt::format("osd.{} has data with CRC {:08x}", copy.osd, copy.crc));
+      is_different |= copy.crc != first.crc;
+    }
+    if (!is_different) continue;
+    const uint32_t pg_index = store::compute_pg_index(static_cast<uint32_t>(key), pool.pg_count);
+    differences.add_object(
+        key,
+        {{first.name}, {store::format_pg_id(pool.id, pg_index), fmt::to_string(fmt::join(copies, ", "))}});
+  }
+  differences.require_none(job);
 }
 
 std::set<std::string> list_undersized_pgs(store::Cluster& cluster, store::PoolId pool) {
@@ -157,7 +188,11 @@ UnreadCopies run_comparison(engine::Coordinator& coordinator, const job::Recover
                           .record_cost_us = 300};
   if (parameters.digested_pool_size > 0) stage.inputs.emplace_back(kObjectDigestsDataset);
   coordinator.run_stage(std::move(stage));
-  require_no_difference(coordinator, job, parameters.difference_dataset);
+  Differences differences;
+  for (auto cursor = coordinator.open_cursor(parameters.difference_dataset, {}); cursor->is_valid();
+       cursor->advance())
+    differences.add_object(cursor->get_key(), deserialize<ComparedObject>(cursor->get_payload()));
+  differences.require_none(job);
   UnreadCopies unread;
   std::vector<std::string> pg_ids;
   std::vector<engine::KeyRange> ranges;  // By index of pg_ids. The last also has all further PGs.
@@ -272,9 +307,10 @@ void ReplicaComparison::start_digests() {
   if (!pools_.contains(parameters.settings.metadata_pool)) return;
   digest_branch_ = coordinator_.start_branch([this, &parameters](engine::Coordinator& branch) {
     branch.wait_for_stage_start(scan::kScanStageName);
-    digests_ = digest_replicas(branch, *comparator_,
-                               job_.get_backend().cluster.get_pool(parameters.settings.metadata_pool),
+    const store::PoolInfo pool = job_.get_backend().cluster.get_pool(parameters.settings.metadata_pool);
+    digests_ = digest_replicas(branch, *comparator_, pool,
                                scan::make_path_parameters(parameters.settings, parameters.scan_options));
+    require_equal_data(branch, job_, pool);
   });
 }
 

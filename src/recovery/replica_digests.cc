@@ -109,9 +109,19 @@ class CopyReader {
     return devices_->read_batches(context_, task_.pg, task_.osd, parameters_.paths.pools, request,
                                   [&](const scan::Batch& batch) {
                                     context_.add_counter(kDeviceObjectsCounter, batch.listed_count);
+                                    write_data_crcs(batch);
                                     consume(batch);
                                     return advance_range(batch.next_position);
                                   });
+  }
+
+  void write_data_crcs(const scan::Batch& batch) {
+    for_each_digest(batch, [&](const scan::DigestRecord& record) {
+      if (!record.data_crc) return;
+      context_.get_output(kDataCrcsDataset)
+          .append_record(scan::get_manifest_key(task_.pg.pool, record.position),
+                         DataCrc{std::string(record.name), record.digest, task_.osd, *record.data_crc});
+    });
   }
 
   // Only the primary lists objects.

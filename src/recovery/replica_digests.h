@@ -19,6 +19,18 @@ struct NamedDigest {
 // Under scan::get_manifest_key of the object. It omits DigestResult::equal_keys.
 constexpr Dataset<NamedDigest> kObjectDigestsDataset{"object_digests"};
 
+// See scan::DigestRecord::data_crc. The records of one object and `digest` are adjacent.
+struct DataCrc {
+  std::string name;
+  uint64_t digest = 0;
+  int32_t osd = -1;
+  uint32_t crc = 0;
+  NSREBUILD_FIELDS(name, digest, osd, crc)
+};
+
+// Under scan::get_manifest_key of the object. A copy may have several records.
+constexpr Dataset<DataCrc> kDataCrcsDataset{"data_crcs"};
+
 struct PgCopy {
   std::string pg_id;
   int32_t osd = -1;

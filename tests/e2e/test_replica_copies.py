@@ -111,15 +111,16 @@ def test_each_kind_of_bad_copy_is_refused_until_the_runbook_has_repaired_it(star
     assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
 
 
-def test_bad_data_without_a_digest_is_refused(start_cluster):
-    cluster = start_cluster(osds=2, replicas=2, pgs=1)
+@pytest.mark.parametrize("scan_path", ["device", "agent"])
+def test_bad_data_without_a_digest_is_refused(start_cluster, scan_path):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, device_access=True)
     create_tree(cluster)
     pool = cluster.open_pool(cluster.metadata_pool)
     for name in DATA_OBJECTS:
         pool.write(name, read_object(pool, name)[1:2], 1)  # A partial write drops the digest.
     _, (primary, _) = locate_object(cluster, JOURNAL_OBJECT)
     restart_after_edits(cluster, primary, [make_data_edit(cluster, name) for name in DATA_OBJECTS])
-    result = cluster.run_nsrebuild("plan", expected_code=None)
+    result = cluster.run_nsrebuild("plan", "--scan-path", scan_path, expected_code=None)
     assert result.returncode == EXIT_REFUSED, "the primary's data was believed"
     assert f"the copies of {len(DATA_OBJECTS)} objects differ" in result.stderr
 

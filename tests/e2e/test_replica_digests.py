@@ -1,10 +1,13 @@
 """Each host digests the copies of the metadata pool on its own OSDs."""
 
+import random
+import re
+
 import pytest
 
 from harness import damage
 from harness.faults import EXIT_REFUSED
-from harness.objects import format_object_name
+from harness.objects import format_object_name, read_object
 from harness.pgs import list_pg_ids, query_pg, wait_until_peered
 from test_damaged_tables import write_files
 from test_replica_copies import locate_object, restart_after_edits
@@ -82,3 +85,42 @@ def test_object_that_one_device_lacks_is_named(start_cluster):
     restart_after_edits(cluster, replica, [(name, "remove")])
     refusal = cluster.run_nsrebuild("plan", expected_code=EXIT_REFUSED).stderr
     assert f"of {name} in PG" in refusal and f"osd.{replica} has no copy" in refusal, refusal
+
+
+def compute_crc(data):
+    """CRC-32C with the seed 0xffffffff and no final inversion."""
+    table = []
+    for value in range(256):
+        for _ in range(8):
+            value = value >> 1 ^ (0x82F63B78 if value & 1 else 0)
+        table.append(value)
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc = table[(crc ^ byte) & 0xFF] ^ crc >> 8
+    return crc
+
+
+def test_data_with_holes_and_overwrites_is_read_from_the_devices(start_cluster):
+    """So many extents need several shards of the extent map. One copy is then rewritten in another layout."""
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, device_access=True)
+    create_filesystem(cluster)
+    name, generator = "mds_fragmented", random.Random(1)
+    pool = cluster.open_pool(cluster.metadata_pool)
+    for _ in range(600):
+        pool.write(
+            name, generator.randbytes(generator.choice([1, 700, 5000, 70000])), generator.randrange(4 << 20)
+        )
+    data = read_object(pool, name)
+    _, (primary, replica) = locate_object(cluster, name)
+    path = cluster.directory / "data"
+    path.write_bytes(data)
+    restart_after_edits(cluster, replica, [])  # The OSD finishes its deferred writes.
+    restart_after_edits(cluster, primary, [(name, "set-bytes", path)])
+    cluster.run_nsrebuild("plan")
+
+    changed_data = data[:-1] + bytes([data[-1] ^ 1])
+    path.write_bytes(changed_data)
+    restart_after_edits(cluster, primary, [(name, "set-bytes", path)])
+    refusal = cluster.run_nsrebuild("plan", "--restart", expected_code=EXIT_REFUSED).stderr
+    crcs = {int(osd): int(crc, 16) for osd, crc in re.findall(r"osd.(\d) has data with CRC (\w+)", refusal)}
+    assert crcs == {primary: compute_crc(changed_data), replica: compute_crc(data)}, refusal
