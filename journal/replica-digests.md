@@ -46,4 +46,7 @@ rejected a backfilled replica, and all replicas of a backfilled primary. It now 
 
 ## What failed
 
+The first version only started after the scan. On 64 real hosts the journals' tasks still had some threads then, and the digests took those: the median host ended its scan after 8.1 s instead of 5.6 s.
+So a worker now gets no task of a stage that reads devices while it runs one of an earlier such stage.
+
 A difference whose OSD had failed before librados could confirm it was first stored like any other. That refused every successor until the OSD was replaced, although a new scan of the other copies is the remedy. It now refuses only its own job.

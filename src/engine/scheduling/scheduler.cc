@@ -33,6 +33,19 @@ bool is_working(const WorkerState& worker, Duration now) {
   return hung_count + worker.blocked_thread_count < worker.info.thread_count;
 }
 
+// Stages that read devices use a worker one after the other. At once, the earlier would end no sooner than
+// the later, because they share its cores and disks.
+void remove_reading_workers(const std::list<StageScheduler>& stages, const StageScheduler& stage,
+                            std::vector<WorkerState*>& idle_threads) {
+  for (auto earlier = stages.begin(); &*earlier != &stage; ++earlier) {
+    if (!earlier->reads_devices() || earlier->has_ended()) continue;
+    if (earlier->has_queued_tasks()) return idle_threads.clear();
+    std::erase_if(idle_threads, [&](const WorkerState* worker) {
+      return absl::c_any_of(worker->attempts, [&](const auto& entry) { return entry.second == &*earlier; });
+    });
+  }
+}
+
 }  // namespace
 
 StageScheduler& Scheduler::add_stage(const Stage& stage, StageLaunch launch,
@@ -64,8 +77,10 @@ void Scheduler::run_round() {
     if (!is_balance_due && stage->count_attempts() > kAttemptsPerBalanceInterval) continue;
     if (stage->reads_devices() && (is_balance_due || stage->has_queued_tasks())) update_device_hosts(now);
     if (stage->count_waiting_retries() > 0) stage->start_retries(list_idle_threads(own_worker_id_, now), now);
-    if (stage->has_queued_tasks())
-      stage->start_attempts(list_idle_threads(stage->get_preferred_worker(), now), now);
+    if (!stage->has_queued_tasks()) continue;
+    std::vector<WorkerState*> idle_threads = list_idle_threads(stage->get_preferred_worker(), now);
+    if (stage->reads_devices()) remove_reading_workers(stages_, *stage, idle_threads);
+    stage->start_attempts(std::move(idle_threads), now);
   }
   if (is_balance_due && !stages.empty()) {
     next_balance_time_ = now + kBalanceInterval * (1 + attempt_count / kAttemptsPerBalanceInterval);

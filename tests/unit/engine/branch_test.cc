@@ -63,6 +63,43 @@ class BranchTest : public SimulatedJobFixture {
   }
 };
 
+TEST_F(BranchTest, LaterDeviceStageWaitsForTheWorkersAttemptsOfAnEarlierOne) {
+  std::vector<std::string> events;
+  program_.functions["read"] = [&](TaskContext& context) {
+    events.push_back(fmt::format("start {}", context.get_stage_parameters()));
+    simulator_.sleep_for(milliseconds(2000));
+    events.push_back(fmt::format("end {}", context.get_stage_parameters()));
+  };
+  const auto run_device_stage = [](Coordinator& runner, const std::string& name) {
+    runner.run_stage({.name = name,
+                      .function = "read",
+                      .parameters = name,
+                      .tasks = {{.preferred_host = "host0"}},
+                      .get_task_osd = [](const TaskSpec&) { return 0; }});
+  };
+  program_.driver = [&](Coordinator& coordinator, std::string_view /*request*/) {
+    const auto branch = coordinator.start_branch([&](Coordinator& runner) {
+      runner.wait_for_stage_start("scan");
+      run_device_stage(runner, "digest");
+    });
+    run_device_stage(coordinator, "scan");
+    branch->join();
+    return std::string();
+  };
+  run_script([&] {
+    start_process(
+        [&](const Job& job, WorkerOptions options) {
+          options.thread_count = 2;
+          options.device_reader_count = 1;
+          job.run_agent(program_, options);
+        },
+        "host0");
+    simulator_.sleep_for(milliseconds(500));
+    wait_for_command(start_command());
+    EXPECT_THAT(events, testing::ElementsAre("start scan", "end scan", "start digest", "end digest"));
+  });
+}
+
 TEST_F(BranchTest, StagesOverlapAndEachSeesOnlyWhatItHasJoined) {
   program_.driver = run_two_branches;
   run_script([&] {
