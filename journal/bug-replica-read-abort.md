@@ -19,7 +19,7 @@ damaged logs from replicas, which is where bad sectors are. And a balanced read 
 replaces a bad copy from a replica. Before any comparison the coordinator reads the OSD map, and refuses a `primary_temp` in the pool with the command that removes it.
 
 **Cost.** A primary's copy with wrong data, valid BlueStore checksums and no stored digest is now believed; 0.4.0 refused it for headers, tables and damaged logs. A flipped
-bit or a lost write does not make such a copy, but `ceph-objectstore-tool set-bytes` does. Comparing the copies on the devices would close that.
+bit or a lost write does not make such a copy, but `ceph-objectstore-tool set-bytes` does. [Device access closes that](bug-replica-data.md).
 A `primary_temp` that is set while a comparison runs still aborts that process.
 
 **Tests.** `test_replica_read_errors.py`. `test_bad_data_without_a_digest_is_refused` is the expected failure for the cost.

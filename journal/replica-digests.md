@@ -39,6 +39,19 @@ Seeking those objects on the replicas' devices was rejected: it needs a probe fo
 A PG with one acting OSD is not read: its objects are recorded as unread at once. Before each series of writes, only the objects that are still unread are compared again, and a takeover resumes that stage.
 In the promise check, nine such stages had each read all 270 objects that were unread in the plan.
 
+## Measurements
+
+On 64 real one-core hosts, one run each, the stages after the planner fell from 30.0 s to 0.2 s, and the scan rose from 9.3 s to 9.7 s. Both builds also differed in other work.
+
+On Ceph 16 with 3 OSDs, 3 replicas and 150,000 objects, on one loaded machine, `plan` was run alternately, three times each. The plans and audit logs were equal. The new build also had other changes to the planner.
+
+| Scan path | Build | Reads of copies through librados | CPU of the OSDs, s | CPU of `plan`, s |
+|---|---|---|---|---|
+| Devices | Before | 8,601 | 8.1 to 11.4 | 5.8 to 7.7 |
+| | After | 0 | 7.6 to 8.5 | 3.9 to 7.0 |
+| librados | Before | 8,601 to 8,747 | 20.2 to 22.3 | 8.1 to 9.1 |
+| | After | 23,151, without further pages | 18.5 to 22.6 | 8.0 to 9.6 |
+
 ## The proof for a replica
 
 The [marker in the PG log](device-scan.md#proving-that-a-copy-is-current) shows that any copy is current. A backfilled copy keeps a low `last_user_version` until the next write, so the scan's test for equality

@@ -1,6 +1,7 @@
 // Reads an object's data from BlueStore's main device, through its extent map.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <span>
 #include <string>
