@@ -1,4 +1,4 @@
-# Dividing a long journal among hosts
+#Dividing a long journal among hosts
 
 ## The problem
 
@@ -63,3 +63,4 @@ Nothing copies it any more, so the scheduler now gives the tasks of a small stag
 
 - **"The task waits for half of its time, so reading ahead halves it."** The destroyed journals showed that the reads alone take that long.
 - **"The search for clients can make the outlines, and so read each journal once."** It precedes the record of the PG versions, and may be hours old. A `ceph pg repair` in between changes no version.
+- **"A successor of the coordinator finds the survey's dataset."** It omits the search for clients once they are blocklisted, and would have read each journal in one task. The list of outlined objects is now a value of the job.

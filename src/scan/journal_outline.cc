@@ -10,6 +10,8 @@ namespace nsrebuild::scan {
 namespace {
 
 constexpr char kStageName[] = "outline_journals";
+constexpr char kOutlinedObjectsValue[] = "outlined_objects";
+constexpr size_t kMaxOutlinedObjectCount = 1 << 16;  // Bounds the size of that value.
 constexpr int kIndexBits = 48;
 constexpr size_t kMaxEventBytes = 1 << 20;
 // The memory of one decoded outline, with a margin. A larger one is decoded only when it is due.
@@ -31,6 +33,10 @@ struct ObjectOutline {
 };
 
 uint64_t get_outline_key(cephfs::InodeNumber inode, uint64_t index) { return inode << kIndexBits | index; }
+
+std::pair<cephfs::InodeNumber, uint64_t> split_outline_key(uint64_t key) {
+  return {key >> kIndexBits, key & ((uint64_t{1} << kIndexBits) - 1)};
+}
 
 // Returns nothing if the event is of a rare type, or if the reader of the outline must see why it is invalid.
 std::optional<std::pair<std::string, LumpSummary>> remove_lumps(std::string_view payload) {
@@ -74,9 +80,25 @@ ObjectOutline make_outline(engine::TaskContext& context, const LogStream& stream
 
 void run_outline_task(engine::TaskContext& context) {
   const uint64_t key = context.get_range().first;
-  const LogStream stream{deserialize<store::PoolId>(context.get_stage_parameters()), key >> kIndexBits};
-  context.get_output(kJournalOutlinesDataset)
-      .append_record(key, make_outline(context, stream, key - get_outline_key(stream.inode, 0)));
+  const auto [inode, index] = split_outline_key(key);
+  const LogStream stream{deserialize<store::PoolId>(context.get_stage_parameters()), inode};
+  context.get_output(kJournalOutlinesDataset).append_record(key, make_outline(context, stream, index));
+}
+
+// Returns the keys of the objects to outline. A later run of the driver omits the survey, and so does not see
+// its dataset.
+std::vector<uint64_t> select_objects(engine::Coordinator& coordinator) {
+  if (const std::optional<std::string> stored = coordinator.get_value(kOutlinedObjectsValue))
+    return deserialize<std::vector<uint64_t>>(*stored);
+  std::vector<uint64_t> keys;
+  for (auto& [inode, indexes] : list_surveyed_objects(coordinator)) {
+    std::erase_if(indexes, [](uint64_t index) { return !LogStream().can_hold_entries(index); });
+    if (indexes.size() < kMinOutlinedObjectCount || keys.size() + indexes.size() > kMaxOutlinedObjectCount)
+      continue;
+    for (const uint64_t index : indexes) keys.push_back(get_outline_key(inode, index));
+  }
+  if (!keys.empty()) coordinator.set_value(kOutlinedObjectsValue, serialize(keys));
+  return keys;
 }
 
 class OutlineParser {
@@ -151,26 +173,22 @@ class OutlineParser {
 
 void register_outline_task(engine::TaskRegistry& registry) { registry[kStageName] = run_outline_task; }
 
-std::set<cephfs::InodeNumber> outline_long_journals(engine::StageRunner& runner,
+std::set<cephfs::InodeNumber> outline_long_journals(engine::Coordinator& coordinator,
                                                     store::PoolId metadata_pool) {
   if (!are_shortcuts_enabled()) return {};
   engine::StageSpec stage{
       .name = kStageName, .progress_label = "scan", .parameters = serialize(metadata_pool)};
   std::set<cephfs::InodeNumber> inodes;
-  for (auto& [inode, indexes] : list_surveyed_objects(runner)) {
+  // A task's range is the key of its record, so each outline is a run of its own and needs no merge.
+  for (const uint64_t key : select_objects(coordinator)) {
+    const auto [inode, index] = split_outline_key(key);
     const LogStream stream{metadata_pool, inode};
-    std::erase_if(indexes, [&](uint64_t index) { return !stream.can_hold_entries(index); });
-    if (indexes.size() < kMinOutlinedObjectCount) continue;
     inodes.insert(inode);
-    // A task's range is the key of its record, so each outline is a run of its own and needs no merge.
-    for (const uint64_t index : indexes) {
-      const uint64_t key = get_outline_key(inode, index);
-      stage.tasks.push_back({.range = {key, key},
-                             .preferred_host = stream.find_host(runner.get_placement(), index),
-                             .description = "journal object " + stream.get_object(index).name});
-    }
+    stage.tasks.push_back({.range = {key, key},
+                           .preferred_host = stream.find_host(coordinator.get_placement(), index),
+                           .description = "journal object " + stream.get_object(index).name});
   }
-  if (!inodes.empty()) runner.run_stage(std::move(stage));
+  if (!inodes.empty()) coordinator.run_stage(std::move(stage));
   return inodes;
 }
 

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "engine/stage.h"
+#include "engine/job.h"
 #include "scan/lump_summary.h"
 #include "scan/stream_reader.h"
 
@@ -20,7 +20,8 @@ void register_outline_task(engine::TaskRegistry& registry);
 
 // Outlines the objects that the survey of the clients has found, and returns the inodes of their journals.
 // The PG versions must have been recorded before, so that a later write is detected.
-std::set<cephfs::InodeNumber> outline_long_journals(engine::StageRunner& runner, store::PoolId metadata_pool);
+std::set<cephfs::InodeNumber> outline_long_journals(engine::Coordinator& coordinator,
+                                                    store::PoolId metadata_pool);
 
 // `removed_lumps` is null if `payload` is the entry's own. Otherwise the event has passed check_metablob.
 using OutlineHandler =

@@ -112,8 +112,13 @@ class JournalOutlineTest : public testing::Test, protected FilesystemBuilder {
       before_metablob_task_();
       body(context);
     };
-    program.driver = [&](engine::Coordinator& coordinator, std::string_view) {
-      if (after_survey) {
+    program.driver = [&](engine::Coordinator& coordinator, std::string_view request) {
+      if (request == "start") {
+        survey_recorded_clients(coordinator, cluster, settings);
+        outline_long_journals(coordinator, kMetadataPool);
+        return "";
+      }
+      if (after_survey && !is_resumed_) {
         survey_recorded_clients(coordinator, cluster, settings);
         after_survey();
       }
@@ -121,6 +126,7 @@ class JournalOutlineTest : public testing::Test, protected FilesystemBuilder {
       return "";
     };
     const engine::Job job = engine::Job::create_or_join(store_, {99, "scan"}, "");
+    if (after_survey && is_resumed_) job.run_request(program, "start", {.thread_count = 3});
     job.run_request(program, "scan", {.thread_count = 3});
     ScanRecords records;
     const auto datasets = job.open_datasets();
@@ -148,6 +154,7 @@ class JournalOutlineTest : public testing::Test, protected FilesystemBuilder {
       EXPECT_TRUE(actual.by_dataset[dataset] == records) << dataset;
   }
 
+  bool is_resumed_ = false;  // An earlier run of the driver has made the survey and the outlines.
   std::function<void()> before_metablob_task_ = [] {};
   std::mt19937 generator_{1};  // NOLINT: the tests are repeatable.
   uint64_t version_ = 10;
@@ -183,6 +190,12 @@ TEST_F(JournalOutlineTest, LostShortAndCorruptObjects) {
 TEST_F(JournalOutlineTest, ExpiredEntriesAndAnOutdatedWritePosition) {
   write_journal();
   set_header_positions(positions_[positions_.size() / 9], positions_[positions_.size() / 2]);
+  expect_same_records();
+}
+
+TEST_F(JournalOutlineTest, ResumedScanUsesTheOutlines) {
+  write_journal();
+  is_resumed_ = true;
   expect_same_records();
 }
 
