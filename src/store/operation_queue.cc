@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include <boost/container_hash/hash.hpp>
 #include <cerrno>
 #include <deque>
 #include <list>
@@ -32,6 +33,8 @@ constexpr std::chrono::milliseconds kMaxObserverDelay{400};
 // An OSD becomes suspect if its operation is cancelled, or times out, after this time without a reply.
 constexpr std::chrono::milliseconds kMinSuspectDuration{100};
 constexpr std::chrono::hours kMaxWait{1};
+// An OSD commits concurrent writes together, which halves their CPU time: see journal/publication-time.md.
+constexpr uint32_t kMinWriteWindowSize = 8;
 
 struct Entry {
   const ObjectId& get_object() const { return read != nullptr ? read->object : write->object; }
@@ -46,6 +49,7 @@ struct Entry {
 
   uint32_t position = 0;
   int32_t osd = -1;
+  size_t acting_set_hash = 0;  // Only of a write, which also waits for the replicas.
   uint64_t data_size = 0;
   TimePoint submit_time;
   bool is_latency_sample = false;
@@ -63,14 +67,15 @@ class RejectedOperation : public OperationChannel::Operation {
   const std::exception_ptr error_ = std::current_exception();
 };
 
-// The reads or the writes of one OSD.
+// The reads of one primary OSD, or those of its writes that have the same acting set.
 struct OsdQueue {
   uint32_t window_size = 0;
+  uint32_t pending_count = 0;
   uint32_t in_flight_count = 0;
   std::list<OperationId> waiting_ids;
   bool is_refill_due = false;
 };
-using OsdQueueKey = std::pair<int32_t, bool>;
+using OsdQueueKey = std::tuple<int32_t, bool, size_t>;
 
 struct Timer {
   TimePoint time;
@@ -97,7 +102,12 @@ class OperationQueue::State {
     for (const auto& check : start_checks) check(object, entry.write != nullptr);
     if (pending_count_ == 0) placement_ = flow_control_->get_placement();
     entry.position = compute_position(object.rados_namespace, object.name);
-    entry.osd = placement_->find_primary_osd(object.pool, entry.position);
+    if (const auto osds = placement_->find_acting_osds(object.pool, entry.position); !osds.empty()) {
+      entry.osd = osds.front();
+      if (entry.write != nullptr) entry.acting_set_hash = boost::hash_range(osds.begin(), osds.end());
+    }
+    if (osd_queues_[get_queue_key(entry)].pending_count++ == 0 && entry.write != nullptr)
+      ++write_queue_counts_[entry.osd];
     entry.data_size =
         entry.read != nullptr ? estimate_data_size(*entry.read) : estimate_data_size(*entry.write);
     const OperationId id = get_end_id();
@@ -146,8 +156,15 @@ class OperationQueue::State {
 
   // Wakes the thread about once for each half of the operations in flight, because a wake-up costs as much as
   // an operation.
-  void run_batch() {
+  void run_batch(const std::function<bool()>& may_continue = {}) {
+    TimePoint check_time = channel_->get_time();
     for (bool is_progressing = true; pending_count_ > 0;) {
+      if (may_continue && pending_count_ > in_flight_count_ &&
+          channel_->get_time() - check_time >= kContinuationInterval) {
+        if (!may_continue()) cancel_unsubmitted_operations();
+        check_time = channel_->get_time();
+        continue;
+      }
       submit_operations();
       const TimePoint now = channel_->get_time();
       if (pending_count_ == in_flight_count_) {
@@ -186,7 +203,24 @@ class OperationQueue::State {
     return entry.has_ended ? nullptr : &entry;
   }
 
-  static OsdQueueKey get_queue_key(const Entry& entry) { return {entry.osd, entry.write != nullptr}; }
+  static OsdQueueKey get_queue_key(const Entry& entry) {
+    return {entry.osd, entry.write != nullptr, entry.acting_set_hash};
+  }
+
+  // The write queues of an OSD that have pending operations get equal shares of its window.
+  void set_window_size(const Entry& entry, uint32_t osd_window_size) {
+    min_window_size_ = std::min(min_window_size_, osd_window_size);
+    osd_queues_.at(get_queue_key(entry)).window_size =
+        entry.write == nullptr
+            ? osd_window_size
+            : std::max(kMinWriteWindowSize, osd_window_size / write_queue_counts_.at(entry.osd));
+  }
+
+  void cancel_unsubmitted_operations() {
+    for (OperationId id = first_id_; id < get_end_id(); ++id) {
+      if (!entries_[id - first_id_].operation) cancel_operation(id);
+    }
+  }
 
   // No operation is pending.
   void sleep_until(TimePoint time) {
@@ -222,10 +256,11 @@ class OperationQueue::State {
       queue.is_refill_due = false;
     }
     for (; next_new_id_ < get_end_id(); ++next_new_id_) {
-      const OsdQueueKey key = get_queue_key(entries_[next_new_id_ - first_id_]);
-      OsdQueue& queue = osd_queues_[key];
-      if (queue.window_size == 0) queue.window_size = flow_control_->get_window_size(key.first, key.second);
-      min_window_size_ = std::min(min_window_size_, queue.window_size);
+      const Entry& entry = entries_[next_new_id_ - first_id_];
+      if (entry.has_ended) continue;
+      OsdQueue& queue = osd_queues_.at(get_queue_key(entry));
+      if (queue.in_flight_count == 0)
+        set_window_size(entry, flow_control_->get_window_size(entry.osd, entry.write != nullptr));
       if (queue.in_flight_count >= queue.window_size) {
         queue.waiting_ids.push_back(next_new_id_);
       } else if (!try_submit(next_new_id_, queue)) {
@@ -239,7 +274,6 @@ class OperationQueue::State {
     Entry* const entry = find_pending_entry(id);
     if (entry == nullptr) return true;
     if (!has_capacity() || !take_rate_slot()) return false;
-    min_window_size_ = std::min(min_window_size_, queue.window_size);
     entry->submit_time = channel_->get_time();
     try {
       entry->operation = entry->read != nullptr
@@ -326,8 +360,8 @@ class OperationQueue::State {
     if (error && error->get_error_number() == ETIMEDOUT) {
       flow_control_->record_stall(entry.osd, time);
     } else {
-      osd_queues_.at(get_queue_key(entry)).window_size = flow_control_->record_reply(
-          entry.osd, entry.write != nullptr, entry.submit_time, time, entry.is_latency_sample);
+      set_window_size(entry, flow_control_->record_reply(entry.osd, entry.write != nullptr, entry.submit_time,
+                                                         time, entry.is_latency_sample));
     }
     if (const auto on_end = end_operation(entry, time)) {
       on_end(std::move(error));
@@ -355,13 +389,14 @@ class OperationQueue::State {
   // Returns the entry's callback.
   std::function<void(std::optional<StoreError>)> end_operation(Entry& entry, TimePoint time) {
     OperationObserver* const observer = get_thread_observer();
+    const OsdQueueKey key = get_queue_key(entry);
+    OsdQueue& queue = osd_queues_.at(key);
+    if (--queue.pending_count == 0 && entry.write != nullptr) --write_queue_counts_.at(entry.osd);
     if (entry.operation) {
       entry.operation.reset();
       if (entry.write != nullptr) {
         for (const auto& observe : write_observers) observe(*entry.write);
       }
-      const OsdQueueKey key = get_queue_key(entry);
-      OsdQueue& queue = osd_queues_.at(key);
       --queue.in_flight_count;
       if (!queue.waiting_ids.empty() && !std::exchange(queue.is_refill_due, true))
         refill_keys_.push_back(key);
@@ -371,7 +406,7 @@ class OperationQueue::State {
       if (observer != nullptr) {
         // The last completion has ended the wait.
         samples_.push_back(
-            {entry.get_object().pool, entry.position, key.second, time - entry.submit_time,
+            {entry.get_object().pool, entry.position, entry.write != nullptr, time - entry.submit_time,
              completions_.empty() ? std::exchange(unattributed_wait_time_, {}) : nanoseconds()});
       }
     }
@@ -395,6 +430,7 @@ class OperationQueue::State {
   size_t pending_count_ = 0;
 
   absl::flat_hash_map<OsdQueueKey, OsdQueue> osd_queues_;
+  absl::flat_hash_map<int32_t, uint32_t> write_queue_counts_;  // By OSD, of those with pending operations.
   std::deque<OsdQueueKey> refill_keys_;
   std::deque<OperationId> submitted_ids_;  // In order of submission.
   size_t in_flight_count_ = 0;
@@ -448,12 +484,13 @@ std::vector<ReadResult> OperationQueue::read_batch(std::span<const ReadRequest> 
   return results;
 }
 
-std::vector<WriteResult> OperationQueue::write_batch(std::span<const WriteRequest> requests) {
+std::vector<WriteResult> OperationQueue::write_batch(std::span<const WriteRequest> requests,
+                                                     const std::function<bool()>& may_continue) {
   std::vector<WriteResult> results(requests.size());
   const absl::Cleanup cancel_rest = [this] { state_->cancel_all_operations(); };
   for (size_t index = 0; index < requests.size(); ++index)
     state_->add_entry({.write = &requests[index], .write_result = &results[index]});
-  state_->run_batch();
+  state_->run_batch(may_continue);
   return results;
 }
 

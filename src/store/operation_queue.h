@@ -1,8 +1,9 @@
 // Reads and writes that complete out of order, each with its own result and timeout.
 //
 // A queue keeps at most kMaxInFlightCount operations in flight, and at most the window of each OSD at that
-// OSD. An operation without a reply for kStallDuration counts against the window of its OSD only. So a slow
-// or dead OSD delays no request for another. journal/store-windows.md has the measurements.
+// OSD. Writes divide that window by their replicas. An operation without a reply for kStallDuration
+// counts against its window only. So a slow or dead OSD delays no request for a PG that it does not hold.
+// journal/store-windows.md has the measurements.
 #pragma once
 
 #include <chrono>
@@ -43,6 +44,7 @@ class OperationQueue {
 
   static constexpr uint32_t kMaxInFlightCount = 256;
   static constexpr std::chrono::seconds kStallDuration{1};
+  static constexpr std::chrono::seconds kContinuationInterval{4};
 
   OperationQueue(std::unique_ptr<OperationChannel> channel, std::shared_ptr<FlowControl> flow_control);
   ~OperationQueue();
@@ -63,7 +65,11 @@ class OperationQueue {
 
   // ObjectStore's methods of the same names, for a queue without pending operations.
   std::vector<ReadResult> read_batch(std::span<const ReadRequest> requests);
-  std::vector<WriteResult> write_batch(std::span<const WriteRequest> requests);
+  // If `may_continue` is set, it is called before a write is submitted more than kContinuationInterval after
+  // the start or its last call. If it returns false, the remaining writes are not submitted, and so not
+  // applied.
+  std::vector<WriteResult> write_batch(std::span<const WriteRequest> requests,
+                                       const std::function<bool()>& may_continue = {});
   void charge_operations(uint64_t count);
 
   // For a store that wraps another: `check` runs at the start of each operation, and may throw.

@@ -75,6 +75,60 @@ TEST_F(OperationQueueTest, HighLatencyShrinksTheWindowOfItsOsdOnly) {
   EXPECT_EQ(get_elapsed_time() - start_time, 5 * 150ms);
 }
 
+// OSD 0 is the primary of every pool, and OSD n is the replica of pool n.
+class ReplicatedWriteTest : public OperationQueueTest {
+ protected:
+  static constexpr size_t kWritesPerPool = 400;
+
+  ReplicatedWriteTest() {
+    auto placement = std::make_shared<OsdPlacement>(*store_.get_placement());
+    for (int32_t osd = 1; osd < kOsdCount; ++osd) {
+      placement->pools[osd] = {2, {0, osd}};
+      writes_.insert(writes_.end(), kWritesPerPool, {.object = {osd, "", "object"}});
+    }
+    store_.set_placement(placement);
+  }
+
+  // Returns how many of `writes_` a batch submits before any is complete.
+  size_t count_first_submissions() {
+    store_.submissions.clear();
+    const TimePoint first_reply_time = store_.now + latencies_[1];
+    store_.write_batch(writes_);
+    return std::ranges::count_if(
+        store_.submissions, [&](const auto& submission) { return submission.second < first_reply_time; });
+  }
+
+  std::vector<WriteRequest> writes_;
+};
+
+TEST_F(ReplicatedWriteTest, UnresponsiveReplicaDelaysOnlyTheWritesOfItsPgs) {
+  latencies_[1] = 20s;
+  store_.write_batch(writes_);
+  const auto early_count = std::ranges::count_if(store_.submissions, [](const auto& submission) {
+    return submission.first.pool != 1 && submission.second.time_since_epoch() < 20s;
+  });
+  EXPECT_EQ(early_count, writes_.size() - kWritesPerPool);
+}
+
+TEST_F(ReplicatedWriteTest, ReplicasShareThePrimarysWindowDownToEightWritesEach) {
+  for (auto& [pool, latency] : latencies_) latency = 5s;
+  EXPECT_EQ(count_first_submissions(), kFullWindow / 7 * 7);
+  EXPECT_EQ(count_first_submissions(), 8 * 7);
+}
+
+TEST_F(ReplicatedWriteTest, BatchThatMayNotContinueEndsWithItsSubmittedWrites) {
+  for (auto& [pool, latency] : latencies_) latency = 1s;
+  std::vector<size_t> submitted_counts;
+  const std::vector<WriteResult> results = store_.open_queue()->write_batch(writes_, [&] {
+    submitted_counts.push_back(store_.submissions.size());
+    return submitted_counts.size() < 2;
+  });
+  ASSERT_EQ(submitted_counts.size(), 2);
+  EXPECT_EQ(store_.submissions.size(), submitted_counts.back());
+  EXPECT_EQ(std::ranges::count(results, true, &WriteResult::applied), submitted_counts.back());
+  EXPECT_EQ(get_elapsed_time(), 2 * OperationQueue::kContinuationInterval);
+}
+
 TEST_F(OperationQueueTest, FirstOperationsOnAnIdleConnectionAreNotCongestion) {
   latencies_[0] = 500ms;
   for (int round = 0; round < 3; ++round, store_.now += FlowControl::kIdleDuration) read_repeatedly(0, 100);
