@@ -7,8 +7,15 @@
 
 #include "job/own_writes.h"
 #include "job/writer_registry.h"
+#include "store/operation_queue.h"
 
 namespace nsrebuild::job {
+namespace {
+
+// A larger batch may take long, so it repeats the precondition at intervals.
+constexpr size_t kMaxWritesPerCheck = 512;
+
+}  // namespace
 
 GuardedWrite::GuardedWrite(std::optional<uint64_t> observed_version, store::WriteRequest change)
     : request_(std::move(change)) {
@@ -41,7 +48,8 @@ void FilesystemWriter::check_precondition() const {
   }
 }
 
-std::vector<bool> FilesystemWriter::write_objects(std::vector<GuardedWrite> writes) const {
+std::vector<store::WriteResult> FilesystemWriter::write_objects(std::vector<GuardedWrite> writes) const {
+  if (writes.empty()) return {};
   std::vector<store::WriteRequest> requests;
   std::map<size_t, store::WriteRequest> changes_to_absent_objects;  // By index in `writes`.
   const uint64_t own_mtime_ns = make_own_mtime_ns(job_.get_backend().runtime);
@@ -58,27 +66,33 @@ std::vector<bool> FilesystemWriter::write_objects(std::vector<GuardedWrite> writ
       requests.push_back(std::move(write.request_));
     }
   }
-  const std::vector<store::WriteResult> results = check_and_write(requests, {});
-  std::vector<bool> is_applied;
-  is_applied.reserve(results.size());
-  for (const store::WriteResult& result : results) is_applied.push_back(result.applied);
+  std::optional<WriterRegistration> registration;
+  if (!lease_id_) registration.emplace(job_);
+  std::exception_ptr failure;
+  std::vector<store::WriteResult> results = check_and_write(requests, failure);
 
-  std::erase_if(changes_to_absent_objects, [&](const auto& entry) { return !is_applied[entry.first]; });
+  std::erase_if(changes_to_absent_objects, [&](const auto& entry) { return !results[entry.first].applied; });
   requests.clear();
-  std::vector<store::WriteRequest> removals;
-  for (auto& [index, change] : changes_to_absent_objects) {
-    removals.push_back({.object = change.object, .require_version = results[index].version, .remove = true});
+  for (auto& [index, change] : changes_to_absent_objects)
     requests.push_back(GuardedWrite(results[index].version, std::move(change)).request_);
+  const std::vector<store::WriteResult> second_results = check_and_write(requests, failure);
+  std::vector<store::WriteRequest> placeholder_removals;
+  for (size_t position = 0; const auto& [index, change] : changes_to_absent_objects) {
+    const store::WriteRequest& request = requests[position];
+    results[index] = second_results[position++];
+    if (failure && !results[index].applied) {
+      placeholder_removals.push_back(
+          {.object = request.object, .require_version = request.require_version, .remove = true});
+    }
   }
-  auto entry = changes_to_absent_objects.begin();
-  for (const store::WriteResult& result : check_and_write(requests, removals)) {
-    is_applied[entry++->first] = result.applied;
-  }
-  return is_applied;
+  if (!placeholder_removals.empty()) job_.get_backend().unrestricted_store_.write_batch(placeholder_removals);
+  if (registration) registration->remove_entry();
+  if (failure) std::rethrow_exception(failure);
+  return results;
 }
 
 bool FilesystemWriter::write_object(GuardedWrite write) const {
-  return write_objects({std::move(write)}).front();
+  return write_objects({std::move(write)}).front().applied;
 }
 
 void FilesystemWriter::update_objects(const std::vector<store::ReadRequest>& reads,
@@ -108,35 +122,33 @@ void FilesystemWriter::update_objects(const std::vector<store::ReadRequest>& rea
       writes.emplace_back(object.exists ? std::optional(object.version) : std::nullopt, std::move(*change));
       written_indexes.push_back(index);
     }
-    const std::vector<bool> is_applied = write_objects(std::move(writes));
+    const std::vector<store::WriteResult> results = write_objects(std::move(writes));
     pending_indexes.clear();
-    for (size_t position = 0; position < is_applied.size(); ++position) {
-      if (!is_applied[position]) pending_indexes.push_back(written_indexes[position]);
+    for (size_t position = 0; position < results.size(); ++position) {
+      if (!results[position].applied) pending_indexes.push_back(written_indexes[position]);
     }
   }
 }
 
-// `placeholder_removals` are written instead of `requests` if the precondition fails.
 std::vector<store::WriteResult> FilesystemWriter::check_and_write(
-    std::span<const store::WriteRequest> requests,
-    std::span<const store::WriteRequest> placeholder_removals) const {
-  if (requests.empty()) return {};
-  store::ObjectStore& store = job_.get_backend().unrestricted_store_;
-  std::optional<WriterRegistration> registration;
-  try {
-    if (!lease_id_) registration.emplace(job_);
-    check_precondition();
-  } catch (...) {
-    if (!placeholder_removals.empty()) store.write_batch(placeholder_removals);
-    if (registration) registration->remove_entry();
-    throw;
-  }
+    std::span<const store::WriteRequest> requests, std::exception_ptr& failure) const {
+  const auto passes_precondition = [&] {
+    try {
+      if (!failure) check_precondition();
+    } catch (...) {
+      failure = std::current_exception();
+    }
+    return !failure;
+  };
+  if (requests.empty() || !passes_precondition()) return std::vector<store::WriteResult>(requests.size());
   spdlog::debug("writing {} objects of the filesystem, starting with {}", requests.size(),
                 requests.front().object.name);
+  store::ObjectStore& store = job_.get_backend().unrestricted_store_;
   ++unconfirmed_batch_count_;
-  std::vector<store::WriteResult> results = store.write_batch(requests);
+  std::vector<store::WriteResult> results =
+      requests.size() > kMaxWritesPerCheck ? store.open_queue()->write_batch(requests, passes_precondition)
+                                           : store.write_batch(requests);
   --unconfirmed_batch_count_;
-  if (registration) registration->remove_entry();
   return results;
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <exception>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -47,8 +48,9 @@ class FilesystemWriter {
   // Throws Error(kRefused) if the job is deleted or has a successor. Otherwise calls the precondition.
   void check_precondition() const;
 
-  // Writes distinct objects concurrently. Returns, for each, false if it no longer has the observed version.
-  std::vector<bool> write_objects(std::vector<GuardedWrite> writes) const;
+  // Writes distinct objects concurrently. A write is not applied if its object no longer has the observed
+  // version.
+  std::vector<store::WriteResult> write_objects(std::vector<GuardedWrite> writes) const;
   bool write_object(GuardedWrite write) const;
 
   // Reads distinct objects and writes their changes, and repeats that for those that changed in between.
@@ -62,9 +64,9 @@ class FilesystemWriter {
   const RecoveryJob& get_job() const { return job_; }
 
  private:
-  std::vector<store::WriteResult> check_and_write(
-      std::span<const store::WriteRequest> requests,
-      std::span<const store::WriteRequest> placeholder_removals) const;
+  // If the precondition fails, it sets `failure`, and sends no further request.
+  std::vector<store::WriteResult> check_and_write(std::span<const store::WriteRequest> requests,
+                                                  std::exception_ptr& failure) const;
 
   RecoveryJob job_;
   std::optional<uint64_t> lease_id_;

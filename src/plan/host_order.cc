@@ -17,8 +17,6 @@ namespace {
 constexpr uint64_t kDataKeyCount = uint64_t{1} << 62;
 constexpr uint64_t kMetadataKeyCount = 3 * kDataKeyCount;
 constexpr uint64_t kMinRecordsPerHost = 32;  // A task reads about as many runs.
-// Each task reads every run of its input. The engine splits a long task when threads are idle.
-constexpr uint64_t kRecordsPerTask = 2048;
 constexpr uint64_t kMaxTasksPerHost = 64;
 
 bool has_enough_records(const engine::DatasetReader& reader, const PrimaryHosts& hosts,
@@ -89,11 +87,11 @@ uint64_t HostOrder::get_key(const store::ObjectId& object) const {
 }
 
 void HostOrder::assign_tasks(const engine::DatasetReader& reader, uint64_t record_count,
-                             engine::StageSpec& stage) const {
+                             engine::StageSpec& stage, uint64_t records_per_task) const {
   if (!has_enough_records(reader, hosts_, record_count)) return;
   stage.loaded_host_count = std::ranges::max(hosts_.name_indexes.at(hosts_.metadata_pool)) + 1;
   const double tasks_per_key = static_cast<double>(record_count) /
-                               static_cast<double>(reader.scale_batch_size(kRecordsPerTask)) * 0x1p-64;
+                               static_cast<double>(reader.scale_batch_size(records_per_task)) * 0x1p-64;
   for (size_t index = 0; index < hosts_.names.size(); ++index) {
     const engine::KeyRange keys{host_first_keys_[index], index + 1 < hosts_.names.size()
                                                              ? host_first_keys_[index + 1] - 1

@@ -38,8 +38,9 @@ class HostOrder {
   // The objects of a PG are in listing order. Different objects may share a key.
   uint64_t get_key(const store::ObjectId& object) const;
   // Gives `stage` tasks on the hosts, unless its input of `record_count` records has too few for each.
-  void assign_tasks(const engine::DatasetReader& reader, uint64_t record_count,
-                    engine::StageSpec& stage) const;
+  // Each task reads every run of its input. The engine splits a long task when threads are idle.
+  void assign_tasks(const engine::DatasetReader& reader, uint64_t record_count, engine::StageSpec& stage,
+                    uint64_t records_per_task = 2048) const;
 
  private:
   struct PoolKeys {

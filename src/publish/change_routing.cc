@@ -7,9 +7,14 @@ namespace {
 
 using plan::ObjectChange;
 
+// Key: plan::HostOrder::get_key. The changes of ObjectScope::kDirectories and of kStatistics.
+constexpr Dataset<ObjectChange> kDirectoryChangesDataset{"routed_directory_changes"};
+constexpr Dataset<ObjectChange> kStatisticsChangesDataset{"routed_statistics_changes"};
 constexpr char kRouteStage[] = "route_object_changes";
 constexpr std::string_view kHostsValue = "write_hosts";
 constexpr uint64_t kMaxBatchBytes = 1 << 20;
+// One task keeps an OSD busy, and leaves its agent's other threads to the stages beside it.
+constexpr uint64_t kChangesPerTask = 8192;
 
 // A dirfrag's key is that of its directory, so nearly all lookups stay in the task's range.
 void route_range(engine::TaskContext& context) {
@@ -68,10 +73,18 @@ std::optional<engine::StageSpec> make_routed_stage(engine::Coordinator& coordina
     return std::nullopt;
   std::optional<RoutedChanges> routed = run_routing_stage(coordinator, job, progress_label);
   if (!routed) return std::nullopt;
-  const bool has_directories = std::exchange(stage.scope, ObjectScope::kAll) == ObjectScope::kDirectories;
-  stage.dataset = has_directories ? kDirectoryChangesDataset : kStatisticsChangesDataset;
+  stage.dataset =
+      stage.scope == ObjectScope::kDirectories ? kDirectoryChangesDataset : kStatisticsChangesDataset;
+  stage.is_routed = true;
   engine::StageSpec spec = make_object_stage_spec(name, progress_label, stage);
-  plan::HostOrder(routed->hosts).assign_tasks(coordinator, routed->result.record_counts[stage.dataset], spec);
+  plan::HostOrder(routed->hosts)
+      .assign_tasks(coordinator, routed->result.record_counts[stage.dataset], spec, kChangesPerTask);
+  // A batch has serial round trips to other hosts, and ends with its slowest replica. If a host has few
+  // tasks, no others fill those gaps, so each is one batch.
+  if (spec.tasks.size() <= 2 * routed->hosts.names.size()) {
+    stage.max_batch_size = 2 * kChangesPerTask;
+    spec.parameters = serialize(stage);
+  }
   return spec;
 }
 
@@ -80,31 +93,18 @@ std::optional<engine::StageSpec> make_routed_stage(engine::Coordinator& coordina
 void register_routing_task(engine::TaskRegistry& registry) { registry[kRouteStage] = route_range; }
 
 void route_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                           const std::string& progress_label) {
+                           const std::string& progress_label, ObjectScope scope) {
   // No stage has this name, so the merge is not skipped.
-  if (const auto spec =
-          make_routed_stage(coordinator, job, "", progress_label, {.scope = ObjectScope::kDirectories}))
+  if (const auto spec = make_routed_stage(coordinator, job, "", progress_label, {.scope = scope}))
     coordinator.merge_inputs(*spec);
 }
 
-bool try_add_routed_inputs(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                           engine::StageSpec& spec) {
-  const std::optional<RoutedChanges> routed = run_routing_stage(coordinator, job, spec.progress_label);
-  if (!routed) return false;
-  spec.inputs.emplace_back(kDirectoryChangesDataset);
-  spec.inputs.emplace_back(kStatisticsChangesDataset);
-  plan::HostOrder(routed->hosts)
-      .assign_tasks(coordinator, job.read_plan_summary().value().object_change_count, spec);
-  return true;
-}
-
-void write_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+bool write_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                            const std::string& name, const std::string& progress_label, ObjectStage stage) {
   stage.dataset = plan::kObjectChangesDataset;
   std::optional<engine::StageSpec> spec = make_routed_stage(coordinator, job, name, progress_label, stage);
-  if (!spec) spec = make_object_stage_spec(name, progress_label, stage);
-  if (stage.scope != ObjectScope::kStatistics) return run_object_passes(coordinator, std::move(*spec));
-  coordinator.run_stage(*spec);  // It moves no dentry.
+  return run_object_passes(coordinator,
+                           spec ? std::move(*spec) : make_object_stage_spec(name, progress_label, stage));
 }
 
 }  // namespace nsrebuild::publish

@@ -51,18 +51,19 @@ std::optional<std::string> get_value_between_passes(std::string_view omap_key, c
 }
 
 RemovalKind classify_removal(const plan::ObjectChange& part, Side side) {
-  if (part.omap.empty()) return RemovalKind::kNone;
-  if (side == &ValueChange::prior ? part.removes_object : !part.prior_version) return RemovalKind::kWhole;
-  if (std::ranges::none_of(
-          part.omap, [&](const auto& entry) { return is_former_primary(entry.first, entry.second, side); })) {
-    return RemovalKind::kNone;
-  }
+  const bool is_publication = side == &ValueChange::prior;
+  if (part.omap.empty()) return is_publication ? RemovalKind::kWhole : RemovalKind::kNone;
+  if (is_publication ? part.removes_object : !part.prior_version) return RemovalKind::kWhole;
+  const bool has_former_primary = std::ranges::any_of(
+      part.omap, [&](const auto& entry) { return is_former_primary(entry.first, entry.second, side); });
+  // The stored commits of an interrupted undo assume that its first pass writes nothing else.
+  if (!has_former_primary && !is_publication) return RemovalKind::kNone;
   // Only the last part has the header. A rename within one write is atomic.
   const bool is_only_part = part.part_index == 0 && part.omap_header;
-  return is_only_part && std::ranges::includes(list_primary_inodes(part, side),
-                                               list_primary_inodes(part, get_other_side(side)))
-             ? RemovalKind::kWhole
-             : RemovalKind::kSeparate;
+  if (is_only_part &&
+      std::ranges::includes(list_primary_inodes(part, side), list_primary_inodes(part, get_other_side(side))))
+    return RemovalKind::kWhole;
+  return has_former_primary ? RemovalKind::kSeparate : RemovalKind::kNone;
 }
 
 void subtract_entry(std::string& header, std::string_view value) {

@@ -21,12 +21,13 @@ std::optional<std::string> get_value_between_passes(std::string_view omap_key, c
                                                     Side side);
 
 enum class RemovalKind : uint8_t {
-  kNone,      // The change removes no primary dentry that another write could insert.
-  kWhole,     // It inserts none, so the first pass writes all of it.
+  kNone,      // The second pass writes the change, which has no former primary dentry.
+  kWhole,     // It inserts no primary dentry, so the first pass writes all of it.
   kSeparate,  // The first pass only removes the former primary dentries, with an additional write.
 };
 
-// `part` may be any part of a change.
+// `part` may be any part of a change. A publication writes as much as it can in the first pass, which is all
+// that can proceed while a dead OSD is not yet marked down.
 RemovalKind classify_removal(const plan::ObjectChange& part, Side side);
 
 // Lowers the entry count in the fnode `header` for the primary dentry `value`, so that a later job does not

@@ -17,7 +17,7 @@ constexpr char kWriteObjectsFunction[] = "publish.write_objects";
 constexpr char kRemovalsFunction[] = "publish.remove_former_primaries";
 constexpr char kRemainderFunction[] = "publish.write_remainder";
 constexpr char kIrreversibleCounter[] = "irreversible_insertions";
-constexpr size_t kMaxBatchSize = 512;
+constexpr char kObjectsCounter[] = "objects";
 constexpr uint64_t kMaxBatchBytes = uint64_t{16} << 20;
 // A batch is in memory as changes, as requests, as results and in librados.
 constexpr uint64_t kBatchCopyCount = 6;
@@ -40,35 +40,47 @@ class ObjectTask {
     const auto cursor = context_.open_cursor(Dataset<ObjectChange>(stage_.dataset), context_.get_range());
     while (cursor->is_valid()) {
       std::vector<ObjectChange> batch;
+      const uint64_t first_key = cursor->get_key();
       uint64_t last_key = 0;
       for (uint64_t bytes = 0; cursor->is_valid(); cursor->advance()) {
-        const bool is_full = !batch.empty() && (batch.size() >= kMaxBatchSize || bytes >= max_batch_bytes);
+        const bool is_full =
+            !batch.empty() && (batch.size() >= stage_.max_batch_size || bytes >= max_batch_bytes);
         if (is_full && !(cursor->get_key() == last_key && needs_all_parts(batch.back(), stage_.mode, pass_)))
           break;
         last_key = cursor->get_key();
         bytes += cursor->get_payload().size();
         batch.push_back(cursor->get_record());
       }
-      if (stage_.scope != ObjectScope::kAll) remove_out_of_scope(batch);
+      if (stage_.scope != ObjectScope::kAll && !stage_.is_routed) remove_out_of_scope(batch);
       if (stage_.dataset == kSystemChangesDataset && stage_.mode != WriteMode::kInvalidate)
         remove_session_maps(batch);
-      write_batch(batch);
-      if (cursor->is_valid() && cursor->get_key() != last_key && !context_.checkpoint(cursor->get_key()))
-        return;
+      const bool is_key_complete = !cursor->is_valid() || cursor->get_key() != last_key;
+      write_batch(batch, first_key, !is_key_complete && cursor->get_record().part_index > 0);
+      if (cursor->is_valid() && is_key_complete && !context_.checkpoint(cursor->get_key())) return;
     }
   }
 
  private:
-  void write_batch(std::span<const ObjectChange> batch) {
+  // `has_further_part`: the next batch continues the last object.
+  void write_batch(std::span<const ObjectChange> batch, uint64_t first_key, bool has_further_part) {
     if (stage_.mode == WriteMode::kCheckRollBack) {
       context_.add_counter(kIrreversibleCounter, count_irreversible_insertions(context_.get_store(), batch));
       return;
     }
-    write_changes(
+    const std::vector<std::optional<uint64_t>> versions = write_changes(
         writer_, batch, stage_.mode,
         [this](std::span<const ObjectChange* const> changes) { return read_claims(changes); }, pass_);
     if (pass_ != WritePass::kRemovals)
-      context_.add_counter("objects", std::ranges::count(batch, 0U, &ObjectChange::part_index));
+      context_.add_counter(kObjectsCounter, std::ranges::count(batch, 0U, &ObjectChange::part_index));
+    if (stage_.scope != ObjectScope::kDirectories && stage_.scope != ObjectScope::kStatistics) return;
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const bool is_last_part =
+          index + 1 < batch.size() ? batch[index + 1].part_index == 0 : !has_further_part;
+      if (is_last_part && versions[index]) {
+        context_.get_output(kWrittenVersionsDataset)
+            .append_record(first_key, WrittenVersion{batch[index].object, *versions[index]});
+      }
+    }
   }
 
   void remove_out_of_scope(std::vector<ObjectChange>& batch) {
@@ -168,13 +180,20 @@ uint64_t run_object_stage(engine::StageRunner& runner, const std::string& name,
   return runner.run_stage(make_object_stage_spec(name, progress_label, stage)).counters[kIrreversibleCounter];
 }
 
-void run_object_passes(engine::StageRunner& runner, engine::StageSpec spec) {
-  engine::StageSpec removals = spec;
-  removals.name = "remove_former_primaries." + spec.name;
-  removals.function = kRemovalsFunction;
-  runner.run_stage(removals);
-  spec.function = kRemainderFunction;
-  runner.run_stage(spec);
+bool run_object_passes(engine::StageRunner& runner, engine::StageSpec spec) {
+  const auto stage = deserialize<ObjectStage>(spec.parameters);
+  const std::string dataset(kWrittenVersionsDataset);
+  uint64_t version_count = 0;
+  if (stage.scope != ObjectScope::kStatistics) {
+    engine::StageSpec removals = spec;
+    removals.name =
+        (stage.mode == WriteMode::kApply ? "first_pass." : "remove_former_primaries.") + spec.name;
+    removals.function = kRemovalsFunction;
+    version_count = runner.run_stage(removals).record_counts[dataset];
+    spec.function = kRemainderFunction;
+  }
+  engine::StageResult result = runner.run_stage(spec);
+  return version_count + result.record_counts[dataset] == result.counters[kObjectsCounter];
 }
 
 }  // namespace nsrebuild::publish

@@ -30,6 +30,7 @@ enum class Action : uint8_t { kNone, kCreate, kWrite, kRemove, kTouch, kConflict
 
 struct PendingChange {
   const ObjectChange* change = nullptr;
+  std::optional<uint64_t>* final_version = nullptr;
   std::optional<Observation> observation;  // Unset until the object is read.
   Action action = Action::kNone;
 };
@@ -203,24 +204,22 @@ class BatchWriter {
   BatchWriter(const job::FilesystemWriter& writer, WriteMode mode, const ChangeFilter& filter)
       : writer_(writer), mode_(mode), filter_(filter) {}
 
-  void add_change(const ObjectChange& change, bool may_be_between_passes) {
-    PendingChange& pending = pending_.emplace_back(PendingChange{.change = &change});
+  // flush_changes sets `final_version`, unless the filter skips `change`.
+  void add_change(const ObjectChange& change, bool may_be_between_passes,
+                  std::optional<uint64_t>& final_version) {
+    PendingChange& pending = pending_.emplace_back(PendingChange{&change, &final_version});
     // The first write needs no read: its guard checks that the object is as the plan saw it.
     if (mode_ == WriteMode::kApply && change.part_index == 0 && !may_be_between_passes) {
       pending.observation = {change.prior_version.has_value(), change.prior_version.value_or(0), true, false};
     }
   }
 
-  // A guard fails only after another process's write, so the rounds end.
-  void flush_changes() {
-    while (!pending_.empty()) {
-      read_objects();
-      for (PendingChange& pending : pending_) {
-        pending.action = choose_action(*pending.change, *pending.observation, mode_);
-      }
-      std::erase_if(pending_, [](const PendingChange& pending) { return pending.action == Action::kNone; });
-      write_objects();
-    }
+  // Returns the results of `further_writes`, which share the first round. A guard fails only after another
+  // process's write, so the rounds end.
+  std::vector<store::WriteResult> flush_changes(std::vector<job::GuardedWrite> further_writes = {}) {
+    std::vector<store::WriteResult> further_results = run_round(std::move(further_writes));
+    while (!pending_.empty()) run_round({});
+    return further_results;
   }
 
  private:
@@ -242,26 +241,40 @@ class BatchWriter {
     std::vector<const ObjectChange*> changes;
     changes.reserve(pending_.size());
     for (const PendingChange& pending : pending_) changes.push_back(pending.change);
-    remove_changes(filter_(changes));
-  }
-
-  void remove_changes(const std::vector<bool>& is_removed) {
+    const std::vector<bool> is_skipped = filter_(changes);
     std::vector<PendingChange> remaining;
     for (size_t index = 0; index < pending_.size(); ++index) {
-      if (!is_removed[index]) remaining.push_back(pending_[index]);
+      if (!is_skipped[index]) remaining.push_back(pending_[index]);
     }
     pending_ = std::move(remaining);
   }
 
-  void write_objects() {
-    std::vector<job::GuardedWrite> writes;
+  void choose_actions() {
     for (PendingChange& pending : pending_) {
+      pending.action = choose_action(*pending.change, *pending.observation, mode_);
       if (pending.action == Action::kConflict) throw_conflict(writer_, pending.change->object);
+      if (pending.action == Action::kNone) *pending.final_version = pending.observation->version;
+    }
+    std::erase_if(pending_, [](const PendingChange& pending) { return pending.action == Action::kNone; });
+  }
+
+  // Returns the results of `writes`.
+  std::vector<store::WriteResult> run_round(std::vector<job::GuardedWrite> writes) {
+    read_objects();
+    choose_actions();
+    const size_t further_count = writes.size();
+    for (PendingChange& pending : pending_) {
       const Observation object = *std::exchange(pending.observation, std::nullopt);
       writes.emplace_back(object.exists ? std::optional(object.version) : std::nullopt,
                           make_write_request(pending, mode_));
     }
-    remove_changes(writer_.write_objects(std::move(writes)));
+    std::vector<store::WriteResult> results = writer_.write_objects(std::move(writes));
+    for (size_t index = further_count; index < results.size(); ++index) {
+      if (results[index].applied) *pending_[index - further_count].final_version = results[index].version;
+    }
+    std::erase_if(pending_, [](const PendingChange& pending) { return pending.final_version->has_value(); });
+    results.resize(further_count);
+    return results;
   }
 
   const job::FilesystemWriter& writer_;
@@ -301,6 +314,33 @@ ObjectChange select_former_primaries(std::span<const ObjectChange> parts, Side s
   return removal;
 }
 
+// Returns the write that removes the former primary dentries of `removal` from `stored`.
+store::WriteRequest make_removal_request(const ObjectChange& removal, const store::ReadResult& stored,
+                                         Side side) {
+  store::WriteRequest request{.object = removal.object, .mtime_ns = 0, .ignores_full_flag = true};
+  std::string header = stored.omap_header;
+  for (const auto& [key, value] : stored.omap) {
+    const ValueChange& expected = removal.omap.at(key);
+    if (value != expected.*side) continue;
+    if (auto link = get_value_between_passes(key, expected, side)) {
+      request.set_omap.emplace(key, std::move(*link));
+    } else {
+      request.remove_omap_keys.push_back(key);
+      subtract_entry(header, value);
+    }
+  }
+  if (removal.omap_header) request.omap_header = std::move(header);
+  return request;
+}
+
+// It needs no read: its guard checks that the object is as the plan saw it.
+job::GuardedWrite make_first_removal(const ObjectChange& removal) {
+  store::ReadResult stored;
+  if (removal.omap_header) stored.omap_header = removal.omap_header->prior.value_or("");
+  for (const auto& [key, value] : removal.omap) stored.omap.emplace_back(key, value.prior.value());
+  return {removal.prior_version.value(), make_removal_request(removal, stored, &ValueChange::prior)};
+}
+
 // `removals` are from select_former_primaries. WritePass::kRemainder checks the other values.
 void remove_former_primaries(const job::FilesystemWriter& writer, std::span<const ObjectChange> removals,
                              WriteMode mode, const ChangeFilter& filter) {
@@ -309,26 +349,17 @@ void remove_former_primaries(const job::FilesystemWriter& writer, std::span<cons
   writer.update_objects(
       reads, [&](size_t index, const store::ReadResult& stored) -> std::optional<store::WriteRequest> {
         const ObjectChange& removal = removals[index];
-        store::WriteRequest request{.mtime_ns = 0, .ignores_full_flag = true};
-        std::string header = stored.omap_header;
-        bool is_modified = false;
-        for (const auto& [key, value] : stored.omap) {
-          const ValueChange& expected = removal.omap.at(key);
-          is_modified |= value != expected.prior && value != expected.planned;
-          if (value != expected.*get_replaced_side(mode)) continue;
-          is_modified |= mode == WriteMode::kApply && stored.version != removal.prior_version;
-          if (auto link = get_value_between_passes(key, expected, get_replaced_side(mode))) {
-            request.set_omap.emplace(key, std::move(*link));
-          } else {
-            request.remove_omap_keys.push_back(key);
-            subtract_entry(header, value);
-          }
-        }
+        store::WriteRequest request = make_removal_request(removal, stored, get_replaced_side(mode));
+        const bool has_former_primary = !request.remove_omap_keys.empty() || !request.set_omap.empty();
+        const bool is_modified =
+            (has_former_primary && mode == WriteMode::kApply && stored.version != removal.prior_version) ||
+            std::ranges::any_of(stored.omap, [&](const auto& entry) {
+              const ValueChange& expected = removal.omap.at(entry.first);
+              return entry.second != expected.prior && entry.second != expected.planned;
+            });
         if (is_modified && mode != WriteMode::kRollBack && !(filter && filter(std::array{&removal}).front()))
           throw_conflict(writer, removal.object);
-        if (is_modified || (request.remove_omap_keys.empty() && request.set_omap.empty()))
-          return std::nullopt;
-        if (removal.omap_header) request.omap_header = std::move(header);
+        if (is_modified || !has_former_primary) return std::nullopt;
         return request;
       });
 }
@@ -340,10 +371,12 @@ bool needs_all_parts(const ObjectChange& change, WriteMode mode, WritePass pass)
   return pass == WritePass::kRemovals && !change.removes_object;
 }
 
-void write_changes(const job::FilesystemWriter& writer, std::span<const ObjectChange> changes, WriteMode mode,
-                   const ChangeFilter& filter, WritePass pass) {
+std::vector<std::optional<uint64_t>> write_changes(const job::FilesystemWriter& writer,
+                                                   std::span<const ObjectChange> changes, WriteMode mode,
+                                                   const ChangeFilter& filter, WritePass pass) {
   const Side side = get_replaced_side(mode);
   BatchWriter batch(writer, mode, filter);
+  std::vector<std::optional<uint64_t>> versions(changes.size());
   std::vector<ObjectChange> removals;
   for_each_part_group(changes, mode, pass, [&](std::span<const ObjectChange> parts) {
     const RemovalKind kind =
@@ -356,13 +389,22 @@ void write_changes(const job::FilesystemWriter& writer, std::span<const ObjectCh
     }
     if (pass == WritePass::kRemainder && kind == RemovalKind::kWhole) return;
     if (parts.front().part_index > 0) batch.flush_changes();
-    if (parts.size() == 1) return batch.add_change(parts.front(), kind == RemovalKind::kSeparate);
+    std::optional<uint64_t>& version = versions[&parts.back() - changes.data()];
+    if (parts.size() == 1) return batch.add_change(parts.front(), kind == RemovalKind::kSeparate, version);
     const ObjectChange merged = merge_parts(parts);
-    batch.add_change(merged, false);
+    batch.add_change(merged, false, version);
     batch.flush_changes();
   });
-  batch.flush_changes();
-  remove_former_primaries(writer, removals, mode, filter);
+  std::vector<job::GuardedWrite> first_removals;
+  if (mode == WriteMode::kApply)
+    std::ranges::transform(removals, std::back_inserter(first_removals), make_first_removal);
+  const std::vector<store::WriteResult> results = batch.flush_changes(std::move(first_removals));
+  std::vector<ObjectChange> remaining_removals;
+  for (size_t index = 0; index < removals.size(); ++index) {
+    if (results.empty() || !results[index].applied) remaining_removals.push_back(std::move(removals[index]));
+  }
+  remove_former_primaries(writer, remaining_removals, mode, filter);
+  return versions;
 }
 
 uint64_t count_irreversible_insertions(store::ObjectReader& reader, std::span<const ObjectChange> changes) {

@@ -23,7 +23,7 @@ enum class WriteMode : uint8_t {
 // Changes to dirfrags take two passes: see publish/former_primaries.h.
 enum class WritePass : uint8_t {
   kOnly,
-  kRemovals,   // Removes the former primary dentries.
+  kRemovals,   // Removes the former primary dentries, and writes the changes of RemovalKind::kWhole.
   kRemainder,  // Requires that kRemovals has ended for all objects.
 };
 
@@ -38,8 +38,12 @@ bool needs_all_parts(const plan::ObjectChange& change, WriteMode mode, WritePass
 // Writes `changes` concurrently, except that the parts of one object, which must be in order, are sequential.
 // Idempotent, and safe against concurrent callers. Objects keep their mtime. Throws Error if an object has
 // neither its prior nor its planned state.
-void write_changes(const job::FilesystemWriter& writer, std::span<const plan::ObjectChange> changes,
-                   WriteMode mode, const ChangeFilter& filter = {}, WritePass pass = WritePass::kOnly);
+// With WriteMode::kApply, it returns for each change the object's version after it, which is 0 for an absent
+// object, or std::nullopt if `filter` has skipped it or it belongs to the other pass.
+std::vector<std::optional<uint64_t>> write_changes(const job::FilesystemWriter& writer,
+                                                   std::span<const plan::ObjectChange> changes,
+                                                   WriteMode mode, const ChangeFilter& filter = {},
+                                                   WritePass pass = WritePass::kOnly);
 
 // Returns how many of `changes` kRollBack would skip, although they have stored a primary dentry whose former
 // one it may restore. It needs the parts that kRollBack needs.

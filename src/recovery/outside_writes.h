@@ -26,7 +26,9 @@ void read_without_outside_writes(engine::Coordinator& coordinator, const job::Re
                                  const std::function<void()>& check_scan);
 
 // Records the state of the pools after the last write of a repair that stays offline.
-void record_repaired_pools(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+// `has_written_versions` is the result of publish::complete_planned_writes.
+void record_repaired_pools(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                           bool has_written_versions);
 // Returns a dataset with the manifests of at least those objects of that state that the scan has not seen, if
 // it is recorded. It may have entries with scan::kRemovedVersion.
 std::optional<std::string> find_repaired_manifests(const job::RecoveryJob& job);

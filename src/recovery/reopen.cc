@@ -7,11 +7,11 @@
 #include "engine/concurrency.h"
 #include "job/staleness.h"
 #include "mount/settlement.h"
-#include "publish/change_routing.h"
 #include "publish/log_reset.h"
 #include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
+#include "publish/publish.h"
 #include "publish/replay_block.h"
 #include "recovery/job_preconditions.h"
 #include "recovery/lost_job_objects.h"
@@ -74,20 +74,20 @@ void finish_state_pointer(const job::RecoveryJob& job, const job::ControlObject&
 
 }  // namespace
 
-void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job, bool stays_offline) {
+void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                   engine::Branch* statistics_branch, bool stays_offline) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   require_preconditions(job, Action::kWrite);
   // An OSD may have failed or returned during the publication, and the journals are still evidence.
   require_equal_replicas(coordinator, job);
   require_no_outside_write(coordinator, job, ComparisonScope::kPeeredMetadataPgs);
+  if (statistics_branch != nullptr) statistics_branch->join();
   job::disable_joinable(coordinator, job);
   control.advance_phase(Phase::kPublishing, Phase::kReopening);
   publish::revoke_mount_lease(job);
   const job::FilesystemWriter writer = job::make_driver_writer(coordinator, job, Phase::kReopening);
   publish::hold_mds_interlock(writer);
-  publish::write_planned_objects(
-      coordinator, job, "write_statistics", kPhase,
-      {.required_phase = Phase::kReopening, .scope = publish::ObjectScope::kStatistics});
+  const bool has_written_versions = publish::complete_planned_writes(coordinator, job);
   // With a reset journal and the old inode table, an MDS would allocate numbers that are in use.
   publish::run_object_stage(coordinator, "write_tables", kPhase,
                             {.dataset = std::string(publish::kSystemChangesDataset),
@@ -102,7 +102,7 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
   mount::finalize_mount_writes(writer, job::require_not_stale(job));
   update_root_journal(coordinator, writer);
   publish::reset_session_maps(writer);
-  if (stays_offline) record_repaired_pools(coordinator, job);
+  if (stays_offline) record_repaired_pools(coordinator, job, has_written_versions);
   job::disable_joinable(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);
 }

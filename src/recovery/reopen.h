@@ -5,9 +5,11 @@
 
 namespace nsrebuild::recovery {
 
-// Revokes the mount lease, and writes the ancestors' statistics and the objects of recovery/system_objects.h.
-// Ends in Phase::kRepaired. `stays_offline`: a later request calls activate_ranks.
-void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job, bool stays_offline);
+// Revokes the mount lease, and writes the objects of recovery/system_objects.h. Ends in Phase::kRepaired.
+// `statistics_branch` is that of publish::Publication, and may be null. `stays_offline`: a later
+// request calls activate_ranks.
+void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                   engine::Branch* statistics_branch, bool stays_offline);
 
 // Lets MDS daemons take the ranks, and waits until all are active. Ends in Phase::kFinished.
 void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& job);

@@ -1,11 +1,8 @@
 #include "recovery/repaired_objects.h"
 
-#include <deque>
-
-#include "engine/groups.h"
 #include "job/interlock_keys.h"
 #include "plan/plan.h"
-#include "publish/change_routing.h"
+#include "publish/object_stage.h"
 #include "scan/manifest.h"
 #include "scan/pool_comparison.h"
 #include "store/read_queue.h"
@@ -18,8 +15,7 @@ constexpr char kFunction[] = "read_repaired_versions";
 struct StageParameters {
   std::string output_dataset;
   std::vector<store::ObjectId> unversioned_objects;
-  bool is_routed = false;
-  NSREBUILD_FIELDS(output_dataset, unversioned_objects, is_routed)
+  NSREBUILD_FIELDS(output_dataset, unversioned_objects)
 };
 
 // The scan records no version of these, and the plan has only those whose contents it changes.
@@ -50,29 +46,17 @@ void read_versions(engine::TaskContext& context) {
       scan::append_override(output, {object, result.exists ? result.version : scan::kRemovedVersion});
     });
   };
-  if (context.get_range().first == 0) {
-    std::ranges::for_each(parameters.unversioned_objects, request_version);
-    reads.finish_reads();
+  if (context.get_range().first == 0) std::ranges::for_each(parameters.unversioned_objects, request_version);
+  for (auto cursor = context.open_cursor(publish::kSystemChangesDataset, context.get_range());
+       cursor->is_valid(); cursor->advance()) {
+    if (const plan::ObjectChange change = cursor->get_record(); change.part_index == 0)
+      request_version(change.object);
   }
-  const auto visit_change = [&](const plan::ObjectChange& change) {
-    if (change.part_index == 0) request_version(change.object);
-  };
-  const auto visit_datasets = [&](std::initializer_list<std::string_view> datasets) {
-    std::deque<engine::GroupReader<plan::ObjectChange>> readers;
-    for (const std::string_view dataset : datasets)
-      readers.emplace_back(context, Dataset<plan::ObjectChange>(dataset));
-    engine::for_each_key_batch(context, datasets, [&](std::span<const uint64_t> keys) {
-      for (const uint64_t key : keys) {
-        for (auto& reader : readers) reader.read_group(key, visit_change);
-      }
-      reads.finish_reads();
-    });
-  };
-  if (parameters.is_routed) {
-    visit_datasets({publish::kSystemChangesDataset, publish::kDirectoryChangesDataset,
-                    publish::kStatisticsChangesDataset});
-  } else {
-    visit_datasets({publish::kSystemChangesDataset, plan::kObjectChangesDataset});
+  reads.finish_reads();
+  for (auto cursor = context.open_cursor(publish::kWrittenVersionsDataset, context.get_range());
+       cursor->is_valid(); cursor->advance()) {
+    const auto [object, version] = cursor->get_record();
+    scan::append_override(output, {object, version == 0 ? scan::kRemovedVersion : version});
   }
 }
 
@@ -83,17 +67,14 @@ void register_repaired_object_task(engine::TaskRegistry& registry) { registry[kF
 std::string read_repaired_versions(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                    const scan::PoolStates& states, const std::string& progress_label) {
   std::string name = scan::make_stage_name(kFunction, serialize(states));
-  engine::StageSpec spec{.name = name,
+  coordinator.run_stage({.name = name,
                          .function = kFunction,
                          .progress_label = progress_label,
-                         .inputs = {publish::kSystemChangesDataset},
+                         .parameters = serialize(
+                             StageParameters{name, list_unversioned_objects(job.get_parameters().settings)}),
+                         .inputs = {publish::kSystemChangesDataset, publish::kWrittenVersionsDataset},
                          .outputs = {name},
-                         .record_cost_us = 20};
-  const bool is_routed = publish::try_add_routed_inputs(coordinator, job, spec);
-  if (!is_routed) spec.inputs.emplace_back(plan::kObjectChangesDataset);
-  spec.parameters =
-      serialize(StageParameters{name, list_unversioned_objects(job.get_parameters().settings), is_routed});
-  coordinator.run_stage(spec);
+                         .record_cost_us = 2});
   return name;
 }
 

@@ -5,7 +5,7 @@ import pytest
 from harness import faults
 from harness.mount import Mount
 
-FIRST_PASS_LOG_LINE = "stage remove_former_primaries.write_objects accepts"
+FIRST_PASS_LOG_LINE = "stage first_pass.write_objects accepts"
 
 # The resumed job is the control.
 resumed_and_replaced = pytest.mark.parametrize("options", [(), ("--restart",)], ids=["resumed", "replaced"])

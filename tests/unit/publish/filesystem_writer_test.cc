@@ -3,6 +3,7 @@
 
 #include "tests/unit/publish/empty_job.h"
 #include "tests/unit/recovery/job_fixture.h"
+#include "tests/unit/store/timed_store.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -93,6 +94,26 @@ TEST_F(FilesystemWriterTest, AnUpdateRepeatsThePreconditionAfterAConcurrentWrite
                           [&](size_t /*index*/, const store::ReadResult& /*object*/) { return change_; });
   });
   EXPECT_EQ(read_data(), "client");
+}
+
+TEST_F(FilesystemWriterTest, ALongBatchStopsAndRemovesItsPlaceholdersOnceThePreconditionEnds) {
+  constexpr size_t kWriteCount = 5000;
+  TimedStore store;
+  store.get_latency = [](const auto&) { return std::chrono::seconds(1); };
+  size_t placeholder_count = 0;
+  const job::FilesystemWriter writer(job::create_empty_job(store, cluster_), [&](const job::Control&) {
+    placeholder_count = store.objects.dump_pool(object_.pool).size();
+    if (placeholder_count > 0) throw Error("the precondition has ended", ExitCode::kRefused);
+  });
+  std::vector<job::GuardedWrite> writes;
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    writes.emplace_back(std::nullopt, store::WriteRequest{.object = {object_.pool, "", std::to_string(index)},
+                                                          .replace_data = "new"});
+  }
+  expect_error(ExitCode::kRefused, "has ended", [&] { writer.write_objects(std::move(writes)); });
+  EXPECT_THAT(placeholder_count, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(kWriteCount / 2)));
+  EXPECT_THAT(store.objects.dump_pool(object_.pool), IsEmpty());
+  EXPECT_FALSE(writer.has_unconfirmed_writes());
 }
 
 TEST_F(FilesystemWriterTest, AnAbandonedJobWritesOnlyUntilItIsReplacedOrDeleted) {

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "job_fixture.h"
+#include "publish/former_primaries.h"
+#include "publish/mount_lease.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -70,10 +72,12 @@ TEST_F(LocalRepairTest, PlanAndTreeDoNotDependOnThePlacement) {
     EXPECT_EQ(count_tasks().at(stage), kHostCount) << stage;
 }
 
-// A request that starts in Phase::kReopening runs none of the earlier stages of publication.
+// A request that starts in Phase::kReopening runs none of the earlier stages of publication. With a writing
+// mount, the statistics are written in that phase.
 TEST_F(LocalRepairTest, RequestThatResumesAtTheStatisticsWritesThem) {
   spread_pools(kHostCount, 20);
   const job::RecoveryJob job = make_plan();
+  const publish::MountLease lease(job, "mount-host");
   hooked_.before_write = [&](const store::WriteRequest& request) {
     if (is_in_filesystem(request.object) && cephfs::parse_object_name(request.object.name) &&
         read_phase() == Phase::kReopening)
@@ -95,13 +99,59 @@ TEST_F(LocalRepairTest, PublicationResumesAfterThePgsHaveMoved) {
   expect_ground_truth();
 }
 
-TEST_F(LocalRepairTest, OfflineRepairRecordsTheVersionsOfItsObjectsOnTheirHosts) {
+TEST_F(LocalRepairTest, OnlyDirfragsThatLoseAndGainAnInodeAreRead) {
   spread_pools(kHostCount, 20);
-  const job::RecoveryJob job = start_job();
+  const job::RecoveryJob job = make_plan();
+  std::map<store::ObjectId, int> expected_counts;
+  std::map<store::ObjectId, int> read_counts;
+  for (const auto& change : read_dataset(job, plan::kObjectChangesDataset)) {
+    if (cephfs::is_base_inode(change.inode) && change.data) continue;  // The scan records no version of it.
+    read_counts[change.object] = 0;
+    expected_counts[change.object] =
+        publish::classify_removal(change, &plan::ValueChange::prior) == publish::RemovalKind::kSeparate;
+  }
+  ASSERT_THAT(expected_counts, ::testing::Contains(::testing::Pair(::testing::_, 1)));
+  std::mutex mutex;
+  hooked_.before_read = [&](const store::ReadRequest& request) {
+    const std::lock_guard lock(mutex);
+    if (read_counts.contains(request.object)) ++read_counts[request.object];
+  };
   run_request(job, RequestKind::kRepair);
-  const auto task_counts = count_tasks();
-  const auto stage = task_counts.lower_bound("read_repaired_versions");
-  EXPECT_THAT(*stage, ::testing::Pair(::testing::StartsWith("read_repaired_versions"), kHostCount));
+  hooked_.before_read = [](const auto&) {};
+  EXPECT_TRUE(read_counts == expected_counts);
+}
+
+TEST_F(LocalRepairTest, FirstPassWritesEveryBacktraceAndNoStatistics) {
+  spread_pools(kHostCount, 20);
+  const job::RecoveryJob job = make_plan();
+  const auto changes = read_dataset(job, plan::kObjectChangesDataset);
+  std::set<store::ObjectId> insertions;
+  for (const auto& change : changes) {
+    if (!change.prior_version && !change.omap.empty()) insertions.insert(change.object);
+  }
+  hooked_.before_write = [&](const store::WriteRequest& request) {
+    if (insertions.contains(request.object)) throw Error("injected failure");
+  };
+  expect_error(ExitCode::kFailure, "injected failure", [&] { run_request(job, RequestKind::kRepair); });
+  hooked_.before_write = [](const auto&) {};
+  EXPECT_FALSE(count_tasks().contains("write_statistics"));
+  size_t backtrace_count = 0;
+  for (const auto& change : changes) {
+    if (change.object.pool != large_parameters_.data_pool) continue;
+    EXPECT_EQ(store_.read_object({.object = change.object, .xattrs = true}).xattrs["parent"],
+              change.xattrs.at("parent").planned);
+    ++backtrace_count;
+  }
+  EXPECT_GT(backtrace_count, 20);
+}
+
+TEST_F(LocalRepairTest, OfflineRepairRecordsTheVersionsOfItsObjects) {
+  spread_pools(kHostCount, 20);
+  const job::RecoveryJob job = make_plan();
+  run_partly(job, RequestKind::kRepair, 200);  // The next request finds those objects written.
+  run_request(job, RequestKind::kRepair);
+  EXPECT_THAT(count_tasks(),
+              ::testing::Contains(::testing::Key(::testing::StartsWith("read_repaired_versions"))));
 
   // An object of each pool that the plan creates, changes or removes.
   std::map<std::tuple<store::PoolId, bool, bool>, plan::ObjectChange> changes;
