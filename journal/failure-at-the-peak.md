@@ -120,7 +120,7 @@ The stage cannot end before the OSD is marked down, so any order of the work can
 writes its PGs in turn, and waits at the first one with a replica on the dead OSD. Hedging the registration was rejected on paper: the entry that loses
 may still be stored, and would get a healthy agent blocklisted.
 
-**So repairs in healthy PGs do wait for a dead OSD.** Measured on real Ceph 16 with 8 OSDs, 2 replicas, 32 PGs, 40,000 objects and one process of 2 threads. One OSD was paused under `nodown` for 15 s,
+**So repairs in healthy PGs did wait for a dead OSD,** and [those after the first pass still do](publication-time.md#a-dead-osd). Measured on real Ceph 16 with 8 OSDs, 2 replicas, 32 PGs, 40,000 objects and one process of 2 threads. One OSD was paused under `nodown` for 15 s,
 and the writes were counted by the versions of the PGs that it does not hold.
 
 | Paused at the first log line of | OSD | Writes during the pause | Writes until the repair's end |

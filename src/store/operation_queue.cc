@@ -33,6 +33,8 @@ constexpr std::chrono::milliseconds kMaxObserverDelay{400};
 // An OSD becomes suspect if its operation is cancelled, or times out, after this time without a reply.
 constexpr std::chrono::milliseconds kMinSuspectDuration{100};
 constexpr std::chrono::hours kMaxWait{1};
+// Below the default timeout of an operation, which may end just before the monitors mark a dead OSD down.
+constexpr std::chrono::seconds kResubmissionDelay{20};
 // An OSD commits concurrent writes together, which halves their CPU time: see journal/publication-time.md.
 constexpr uint32_t kMinWriteWindowSize = 8;
 
@@ -130,6 +132,12 @@ class OperationQueue::State {
     const OperationId id = add_entry(std::move(entry));
     submit_operations();
     return id;
+  }
+
+  void enable_resubmission(OperationId id) {
+    find_pending_entry(id)->options = {
+        .on_slow = [this, id] { submit_to_channel(id, *find_pending_entry(id)); },
+        .slow_duration = kResubmissionDelay};
   }
 
   void cancel_operation(OperationId id) {
@@ -275,14 +283,7 @@ class OperationQueue::State {
     if (entry == nullptr) return true;
     if (!has_capacity() || !take_rate_slot()) return false;
     entry->submit_time = channel_->get_time();
-    try {
-      entry->operation = entry->read != nullptr
-                             ? channel_->submit_read(id, entry->osd, *entry->read, *entry->read_result)
-                             : channel_->submit_write(id, *entry->write, *entry->write_result);
-    } catch (const StoreError&) {
-      entry->operation = std::make_unique<RejectedOperation>();
-      completions_.push_back({id, entry->submit_time});
-    }
+    submit_to_channel(id, *entry);
     ++queue.in_flight_count;
     ++in_flight_count_;
     data_bytes_in_flight_ += entry->data_size;
@@ -291,6 +292,19 @@ class OperationQueue::State {
     submitted_ids_.push_back(id);
     if (entry->options.on_slow) timers_.push({entry->submit_time + entry->options.slow_duration, id});
     return true;
+  }
+
+  // Cancels an earlier submission of `entry`.
+  void submit_to_channel(OperationId id, Entry& entry) {
+    entry.operation.reset();
+    try {
+      entry.operation = entry.read != nullptr
+                            ? channel_->submit_read(id, entry.osd, *entry.read, *entry.read_result)
+                            : channel_->submit_write(id, *entry.write, *entry.write_result);
+    } catch (const StoreError&) {
+      entry.operation = std::make_unique<RejectedOperation>();
+      completions_.push_back({id, channel_->get_time()});
+    }
   }
 
   // Returns the operation that has been in flight longest and is not yet stalled, or null.
@@ -488,8 +502,10 @@ std::vector<WriteResult> OperationQueue::write_batch(std::span<const WriteReques
                                                      const std::function<bool()>& may_continue) {
   std::vector<WriteResult> results(requests.size());
   const absl::Cleanup cancel_rest = [this] { state_->cancel_all_operations(); };
-  for (size_t index = 0; index < requests.size(); ++index)
-    state_->add_entry({.write = &requests[index], .write_result = &results[index]});
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const OperationId id = state_->add_entry({.write = &requests[index], .write_result = &results[index]});
+    if (may_continue) state_->enable_resubmission(id);
+  }
   state_->run_batch(may_continue);
   return results;
 }

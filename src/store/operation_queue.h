@@ -65,9 +65,10 @@ class OperationQueue {
 
   // ObjectStore's methods of the same names, for a queue without pending operations.
   std::vector<ReadResult> read_batch(std::span<const ReadRequest> requests);
-  // If `may_continue` is set, it is called before a write is submitted more than kContinuationInterval after
-  // the start or its last call. If it returns false, the remaining writes are not submitted, and so not
-  // applied.
+  // `may_continue` is for a long batch of guarded writes. It is called before a write is submitted more than
+  // kContinuationInterval after the start or its last call. If it returns false, the remaining writes are not
+  // submitted, and so not applied. A write of such a batch that has no reply for long is submitted once more,
+  // because its timeout would discard all results. Its guard may then fail although it has been applied.
   std::vector<WriteResult> write_batch(std::span<const WriteRequest> requests,
                                        const std::function<bool()>& may_continue = {});
   void charge_operations(uint64_t count);

@@ -12,6 +12,7 @@ OBJECT_COUNT = 10_000
 PAUSE_TIMEOUT_SECONDS = 20
 REPAIR_OPTIONS = ("--yes", "--keep-offline")
 JOURNAL_POINTER = "400.00000000"
+STATE_POOL = "nsrebuild.cephfs"
 
 
 def list_repaired_objects(cluster):
@@ -73,3 +74,39 @@ def test_repairs_in_healthy_pgs_are_written_while_an_osd_is_paused(start_cluster
         f"repairs in healthy PGs waited for osd.{paused_osd}: "
         f"{unwritten_count} of {len(healthy_objects)} objects are unwritten"
     )
+
+
+def test_first_pass_writes_the_backtraces_in_healthy_pgs_while_an_osd_is_paused(start_cluster, monkeypatch):
+    """Each OSD has a host, and so one task, which has PGs with and without the paused OSD."""
+    cluster = start_cluster(
+        osds=OSD_COUNT, replicas=OSD_COUNT - 1, pgs=32, conf={"crush_location": "root=default host=host$id"}
+    )
+    cluster.run_monitor_command("osd set", key="nodown")
+    cluster.run_monitor_command("osd pool create", pool=STATE_POOL, pg_num=1)
+    (paused_osd,) = set(range(OSD_COUNT)) - set(get_acting_osds(cluster, STATE_POOL, "any"))
+    cluster.run_lab("generate", "--objects", 2 * OBJECT_COUNT)
+    cluster.run_lab("damage", "--renames", 4000)
+    healthy_objects = [
+        key
+        for key in read_object_versions(cluster, cluster.data_pool).keys() & list_repaired_objects(cluster)
+        if paused_osd not in get_acting_osds(cluster, *key)
+    ]
+    old_versions = read_versions(cluster, healthy_objects)
+
+    def count_unwritten_objects():
+        return len(read_versions(cluster, healthy_objects).items() & old_versions.items())
+
+    monkeypatch.setattr(faults, "WORKER_OPTIONS", ("--threads", 8))  # Each task blocks a thread.
+    # The names of the session maps and journal pointers, which precede the first pass, do not match.
+    log_line = f"{faults.WRITE_LOG_LINE}, starting with 1"
+    command = faults.start_until_logged(cluster, log_line, "recover", *REPAIR_OPTIONS)
+    osd_pid = cluster.get_daemon_pid(f"osd.{paused_osd}")
+    faults.inject_fault(cluster, "pause", osd_pid)
+    try:
+        assert count_unwritten_objects() > 100
+        command.send_signal(signal.SIGCONT)
+        wait_until(lambda: count_unwritten_objects() == 0, "the healthy backtraces are written", interval=1)
+    finally:
+        faults.lift_fault(cluster, "pause", osd_pid)
+    faults.resume_until_exit(command)
+    cluster.run_lab("check")

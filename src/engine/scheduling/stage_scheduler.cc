@@ -370,9 +370,9 @@ void StageScheduler::copy_stalled_attempts(size_t idle_thread_count, Duration no
     int& copy_count = copy_counts_[task_index];
     if (stall_time < timeout * (1 << std::min(copy_count, kMaxStallExponent))) continue;
     // A device reader may take long to start, and a copy would either wait for it too or use librados.
-    // A copy would wait for the same loaded OSDs, and repeat every operation since the last commit.
-    const bool is_copy_useless = queue_.is_bound(task_index) || launch_.loaded_host_count > 0;
-    if (is_copy_useless && stall_time < kHungAttemptTimeout) continue;
+    if (queue_.is_bound(task_index) && stall_time < kHungAttemptTimeout) continue;
+    // A copy would wait for the same loaded or dead OSDs, and repeat every operation since the last commit.
+    if (launch_.loaded_host_count > 0 && stall_time < 2 * kHungAttemptTimeout) continue;
     if (queue_.get_host_count() > 1 && !copied_hosts.insert(get_data_host(attempt)).second) continue;
     ++copy_count;
     --copy_limit;

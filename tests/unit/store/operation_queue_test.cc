@@ -110,6 +110,14 @@ TEST_F(ReplicatedWriteTest, UnresponsiveReplicaDelaysOnlyTheWritesOfItsPgs) {
   EXPECT_EQ(early_count, writes_.size() - kWritesPerPool);
 }
 
+TEST_F(ReplicatedWriteTest, LongBatchSubmitsAnUnansweredWriteOnceMore) {
+  latencies_[1] = 25s;
+  const std::vector<WriteRequest> writes{writes_.front(), writes_.back()};
+  EXPECT_TRUE(store_.open_queue()->write_batch(writes, [] { return true; }).front().applied);
+  EXPECT_EQ(store_.submissions.size(), 3);
+  EXPECT_EQ(store_.submissions.back().first, writes.front().object);
+}
+
 TEST_F(ReplicatedWriteTest, ReplicasShareThePrimarysWindowDownToEightWritesEach) {
   for (auto& [pool, latency] : latencies_) latency = 5s;
   EXPECT_EQ(count_first_submissions(), kFullWindow / 7 * 7);
