@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <deque>
 #include <list>
+#include <map>
 #include <queue>
 #include <utility>
 
@@ -35,8 +36,10 @@ constexpr std::chrono::milliseconds kMinSuspectDuration{100};
 constexpr std::chrono::hours kMaxWait{1};
 // Below the default timeout of an operation, which may end just before the monitors mark a dead OSD down.
 constexpr std::chrono::seconds kResubmissionDelay{20};
-// An OSD commits concurrent writes together, which halves their CPU time: see journal/publication-time.md.
-constexpr uint32_t kMinWriteWindowSize = 8;
+// In a long batch, an OSD gets writes for this many acting sets at once, besides the stalled ones. More would
+// add TCP acknowledgements: see journal/publication-time.md.
+constexpr uint32_t kActiveSetCount = 3;
+constexpr uint32_t kMinActingSetWindowSize = 16;
 
 struct Entry {
   const ObjectId& get_object() const { return read != nullptr ? read->object : write->object; }
@@ -51,7 +54,7 @@ struct Entry {
 
   uint32_t position = 0;
   int32_t osd = -1;
-  size_t acting_set_hash = 0;  // Only of a write, which also waits for the replicas.
+  size_t acting_set_hash = 0;  // Only in a long batch.
   uint64_t data_size = 0;
   TimePoint submit_time;
   bool is_latency_sample = false;
@@ -69,15 +72,23 @@ class RejectedOperation : public OperationChannel::Operation {
   const std::exception_ptr error_ = std::current_exception();
 };
 
-// The reads of one primary OSD, or those of its writes that have the same acting set.
+// The reads of one primary OSD, or its writes. A long batch has one for each acting set.
 struct OsdQueue {
   uint32_t window_size = 0;
   uint32_t pending_count = 0;
   uint32_t in_flight_count = 0;
   std::list<OperationId> waiting_ids;
   bool is_refill_due = false;
+  bool is_active_set = false;
 };
 using OsdQueueKey = std::tuple<int32_t, bool, size_t>;
+
+// The queues of one primary OSD in a long batch.
+struct ActingSets {
+  std::deque<OsdQueueKey> waiting_keys;  // Their window is 0.
+  uint32_t started_count = 0;            // Of the others that have pending writes.
+  uint32_t active_count = 0;             // Of those that have not stalled.
+};
 
 struct Timer {
   TimePoint time;
@@ -99,6 +110,15 @@ class OperationQueue::State {
     for (OperationId id = first_id_; pending_count_ > 0; ++id) cancel_operation(id);
   }
 
+  void end_write_batch() {
+    may_continue = nullptr;
+    cancel_all_operations();
+    acting_sets_.clear();
+    refill_keys_.clear();
+    osd_queues_.clear();
+    next_new_id_ = get_end_id();
+  }
+
   OperationId add_entry(Entry entry) {
     const ObjectId& object = entry.get_object();
     for (const auto& check : start_checks) check(object, entry.write != nullptr);
@@ -106,14 +126,18 @@ class OperationQueue::State {
     entry.position = compute_position(object.rados_namespace, object.name);
     if (const auto osds = placement_->find_acting_osds(object.pool, entry.position); !osds.empty()) {
       entry.osd = osds.front();
-      if (entry.write != nullptr) entry.acting_set_hash = boost::hash_range(osds.begin(), osds.end());
+      if (may_continue) entry.acting_set_hash = boost::hash_range(osds.begin(), osds.end());
     }
-    if (osd_queues_[get_queue_key(entry)].pending_count++ == 0 && entry.write != nullptr)
-      ++write_queue_counts_[entry.osd];
+    if (osd_queues_[get_queue_key(entry)].pending_count++ == 0 && may_continue)
+      acting_sets_[entry.osd].waiting_keys.push_back(get_queue_key(entry));
     entry.data_size =
         entry.read != nullptr ? estimate_data_size(*entry.read) : estimate_data_size(*entry.write);
     const OperationId id = get_end_id();
     if (entry.options.timeout) timers_.push({channel_->get_time() + *entry.options.timeout, id, true});
+    if (may_continue) {
+      entry.options = {.on_slow = [this, id] { submit_to_channel(id, *find_pending_entry(id)); },
+                       .slow_duration = kResubmissionDelay};
+    }
     entries_.push_back(std::move(entry));
     ++pending_count_;
     return id;
@@ -132,12 +156,6 @@ class OperationQueue::State {
     const OperationId id = add_entry(std::move(entry));
     submit_operations();
     return id;
-  }
-
-  void enable_resubmission(OperationId id) {
-    find_pending_entry(id)->options = {
-        .on_slow = [this, id] { submit_to_channel(id, *find_pending_entry(id)); },
-        .slow_duration = kResubmissionDelay};
   }
 
   void cancel_operation(OperationId id) {
@@ -164,7 +182,8 @@ class OperationQueue::State {
 
   // Wakes the thread about once for each half of the operations in flight, because a wake-up costs as much as
   // an operation.
-  void run_batch(const std::function<bool()>& may_continue = {}) {
+  void run_batch() {
+    for (const auto& [osd, sets] : acting_sets_) start_acting_sets(osd);
     TimePoint check_time = channel_->get_time();
     for (bool is_progressing = true; pending_count_ > 0;) {
       if (may_continue && pending_count_ > in_flight_count_ &&
@@ -201,6 +220,7 @@ class OperationQueue::State {
 
   std::vector<std::function<void(const ObjectId&, bool)>> start_checks;
   std::vector<std::function<void(const WriteRequest&)>> write_observers;
+  std::function<bool()> may_continue;  // Set during a long batch.
 
  private:
   OperationId get_end_id() const { return first_id_ + entries_.size(); }
@@ -215,13 +235,42 @@ class OperationQueue::State {
     return {entry.osd, entry.write != nullptr, entry.acting_set_hash};
   }
 
-  // The write queues of an OSD that have pending operations get equal shares of its window.
-  void set_window_size(const Entry& entry, uint32_t osd_window_size) {
-    min_window_size_ = std::min(min_window_size_, osd_window_size);
-    osd_queues_.at(get_queue_key(entry)).window_size =
-        entry.write == nullptr
-            ? osd_window_size
-            : std::max(kMinWriteWindowSize, osd_window_size / write_queue_counts_.at(entry.osd));
+  // The started acting sets of an OSD get equal shares of its window.
+  void set_window_size(const OsdQueueKey& key, uint32_t osd_window_size) {
+    osd_queues_.at(key).window_size =
+        may_continue ? std::max(kMinActingSetWindowSize,
+                                osd_window_size / acting_sets_.at(std::get<int32_t>(key)).started_count)
+                     : osd_window_size;
+  }
+
+  void schedule_refill(const OsdQueueKey& key) {
+    OsdQueue& queue = osd_queues_.at(key);
+    if (!queue.waiting_ids.empty() && !std::exchange(queue.is_refill_due, true)) refill_keys_.push_back(key);
+  }
+
+  void start_acting_sets(int32_t osd) {
+    ActingSets& sets = acting_sets_.at(osd);
+    const size_t count = std::min<size_t>(kActiveSetCount - sets.active_count, sets.waiting_keys.size());
+    sets.started_count += count;
+    sets.active_count += count;
+    for (size_t index = 0; index < count; ++index, sets.waiting_keys.pop_front()) {
+      osd_queues_.at(sets.waiting_keys.front()).is_active_set = true;
+      set_window_size(sets.waiting_keys.front(), flow_control_->get_window_size(osd, true));
+      schedule_refill(sets.waiting_keys.front());
+    }
+  }
+
+  // The acting set of `entry` has stalled, or has no pending write.
+  void replace_acting_set(const Entry& entry) {
+    OsdQueue& queue = osd_queues_.at(get_queue_key(entry));
+    ActingSets& sets = acting_sets_.at(entry.osd);
+    if (queue.window_size == 0) {
+      std::erase(sets.waiting_keys, get_queue_key(entry));
+    } else if (queue.pending_count == 0) {
+      --sets.started_count;
+    }
+    if (std::exchange(queue.is_active_set, false)) --sets.active_count;
+    start_acting_sets(entry.osd);
   }
 
   void cancel_unsubmitted_operations() {
@@ -265,10 +314,10 @@ class OperationQueue::State {
     }
     for (; next_new_id_ < get_end_id(); ++next_new_id_) {
       const Entry& entry = entries_[next_new_id_ - first_id_];
-      if (entry.has_ended) continue;
       OsdQueue& queue = osd_queues_.at(get_queue_key(entry));
-      if (queue.in_flight_count == 0)
-        set_window_size(entry, flow_control_->get_window_size(entry.osd, entry.write != nullptr));
+      if (queue.window_size == 0 && !may_continue)
+        queue.window_size = flow_control_->get_window_size(entry.osd, entry.write != nullptr);
+      if (queue.window_size > 0) min_window_size_ = std::min(min_window_size_, queue.window_size);
       if (queue.in_flight_count >= queue.window_size) {
         queue.waiting_ids.push_back(next_new_id_);
       } else if (!try_submit(next_new_id_, queue)) {
@@ -282,6 +331,7 @@ class OperationQueue::State {
     Entry* const entry = find_pending_entry(id);
     if (entry == nullptr) return true;
     if (!has_capacity() || !take_rate_slot()) return false;
+    min_window_size_ = std::min(min_window_size_, queue.window_size);
     entry->submit_time = channel_->get_time();
     submit_to_channel(id, *entry);
     ++queue.in_flight_count;
@@ -351,6 +401,7 @@ class OperationQueue::State {
       ++stalled_count_;
       data_bytes_in_flight_ -= std::exchange(entry->data_size, 0);
       flow_control_->record_stall(entry->osd, now);
+      if (may_continue) replace_acting_set(*entry);
     }
     while (!timers_.empty() && timers_.top().time <= now) {
       const Timer timer = timers_.top();
@@ -374,8 +425,9 @@ class OperationQueue::State {
     if (error && error->get_error_number() == ETIMEDOUT) {
       flow_control_->record_stall(entry.osd, time);
     } else {
-      set_window_size(entry, flow_control_->record_reply(entry.osd, entry.write != nullptr, entry.submit_time,
-                                                         time, entry.is_latency_sample));
+      set_window_size(get_queue_key(entry),
+                      flow_control_->record_reply(entry.osd, entry.write != nullptr, entry.submit_time, time,
+                                                  entry.is_latency_sample));
     }
     if (const auto on_end = end_operation(entry, time)) {
       on_end(std::move(error));
@@ -405,15 +457,14 @@ class OperationQueue::State {
     OperationObserver* const observer = get_thread_observer();
     const OsdQueueKey key = get_queue_key(entry);
     OsdQueue& queue = osd_queues_.at(key);
-    if (--queue.pending_count == 0 && entry.write != nullptr) --write_queue_counts_.at(entry.osd);
+    if (--queue.pending_count == 0 && may_continue) replace_acting_set(entry);
     if (entry.operation) {
       entry.operation.reset();
       if (entry.write != nullptr) {
         for (const auto& observe : write_observers) observe(*entry.write);
       }
       --queue.in_flight_count;
-      if (!queue.waiting_ids.empty() && !std::exchange(queue.is_refill_due, true))
-        refill_keys_.push_back(key);
+      schedule_refill(key);
       --in_flight_count_;
       stalled_count_ -= entry.is_stalled ? 1 : 0;
       data_bytes_in_flight_ -= entry.data_size;
@@ -444,7 +495,7 @@ class OperationQueue::State {
   size_t pending_count_ = 0;
 
   absl::flat_hash_map<OsdQueueKey, OsdQueue> osd_queues_;
-  absl::flat_hash_map<int32_t, uint32_t> write_queue_counts_;  // By OSD, of those with pending operations.
+  std::map<int32_t, ActingSets> acting_sets_;  // By primary OSD.
   std::deque<OsdQueueKey> refill_keys_;
   std::deque<OperationId> submitted_ids_;  // In order of submission.
   size_t in_flight_count_ = 0;
@@ -501,12 +552,11 @@ std::vector<ReadResult> OperationQueue::read_batch(std::span<const ReadRequest> 
 std::vector<WriteResult> OperationQueue::write_batch(std::span<const WriteRequest> requests,
                                                      const std::function<bool()>& may_continue) {
   std::vector<WriteResult> results(requests.size());
-  const absl::Cleanup cancel_rest = [this] { state_->cancel_all_operations(); };
-  for (size_t index = 0; index < requests.size(); ++index) {
-    const OperationId id = state_->add_entry({.write = &requests[index], .write_result = &results[index]});
-    if (may_continue) state_->enable_resubmission(id);
-  }
-  state_->run_batch(may_continue);
+  const absl::Cleanup cancel_rest = [this] { state_->end_write_batch(); };
+  state_->may_continue = may_continue;
+  for (size_t index = 0; index < requests.size(); ++index)
+    state_->add_entry({.write = &requests[index], .write_result = &results[index]});
+  state_->run_batch();
   return results;
 }
 

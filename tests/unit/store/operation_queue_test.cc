@@ -89,25 +89,26 @@ class ReplicatedWriteTest : public OperationQueueTest {
     store_.set_placement(placement);
   }
 
-  // Returns how many of `writes_` a batch submits before any is complete.
-  size_t count_first_submissions() {
+  // Writes `writes_` in a long batch. Returns, by pool, how many it has submitted within `duration`.
+  std::map<PoolId, size_t> count_early_submissions(std::chrono::nanoseconds duration) {
     store_.submissions.clear();
-    const TimePoint first_reply_time = store_.now + latencies_[1];
-    store_.write_batch(writes_);
-    return std::ranges::count_if(
-        store_.submissions, [&](const auto& submission) { return submission.second < first_reply_time; });
+    const TimePoint end_time = store_.now + duration;
+    EXPECT_THAT(store_.open_queue()->write_batch(writes_, [] { return true; }),
+                ::testing::Each(::testing::Field(&WriteResult::applied, true)));
+    std::map<PoolId, size_t> counts;
+    for (const auto& [object, time] : store_.submissions) {
+      if (time < end_time) ++counts[object.pool];
+    }
+    return counts;
   }
 
   std::vector<WriteRequest> writes_;
 };
 
-TEST_F(ReplicatedWriteTest, UnresponsiveReplicaDelaysOnlyTheWritesOfItsPgs) {
-  latencies_[1] = 20s;
-  store_.write_batch(writes_);
-  const auto early_count = std::ranges::count_if(store_.submissions, [](const auto& submission) {
-    return submission.first.pool != 1 && submission.second.time_since_epoch() < 20s;
-  });
-  EXPECT_EQ(early_count, writes_.size() - kWritesPerPool);
+TEST_F(ReplicatedWriteTest, UnresponsiveReplicasDelayOnlyTheWritesOfTheirPgs) {
+  latencies_[1] = latencies_[2] = latencies_[3] = latencies_[4] = 15s;
+  std::map<PoolId, size_t> counts = count_early_submissions(15s);
+  for (PoolId pool = 5; pool < kOsdCount; ++pool) EXPECT_EQ(counts[pool], kWritesPerPool);
 }
 
 TEST_F(ReplicatedWriteTest, LongBatchSubmitsAnUnansweredWriteOnceMore) {
@@ -118,10 +119,10 @@ TEST_F(ReplicatedWriteTest, LongBatchSubmitsAnUnansweredWriteOnceMore) {
   EXPECT_EQ(store_.submissions.back().first, writes.front().object);
 }
 
-TEST_F(ReplicatedWriteTest, ReplicasShareThePrimarysWindowDownToEightWritesEach) {
-  for (auto& [pool, latency] : latencies_) latency = 5s;
-  EXPECT_EQ(count_first_submissions(), kFullWindow / 7 * 7);
-  EXPECT_EQ(count_first_submissions(), 8 * 7);
+TEST_F(ReplicatedWriteTest, ThreeActingSetsShareThePrimarysWindowDownToSixteenWritesEach) {
+  for (auto& [pool, latency] : latencies_) latency = 500ms;
+  for (const size_t count : {kFullWindow / 3, 16U})
+    EXPECT_EQ(count_early_submissions(500ms), (std::map<PoolId, size_t>{{1, count}, {2, count}, {3, count}}));
 }
 
 TEST_F(ReplicatedWriteTest, BatchThatMayNotContinueEndsWithItsSubmittedWrites) {
