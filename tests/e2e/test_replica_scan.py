@@ -143,7 +143,7 @@ def test_replicas_hosts_take_the_pgs_of_a_failed_agent(start_cluster, fault):
     wait_until(lambda: read_stage(cluster, "scan").get("completed_task_count"), "the scan has begun")
     if fault != "slow":
         faults.inject_fault(cluster, fault, agents[0].pid)
-    wait_until(lambda: read_stage(cluster, "scan")["is_complete"], "the scan ends", timeout=180)
+    wait_until(lambda: read_stage(cluster, "scan").get("is_complete"), "the scan ends", timeout=180)
     agents[0].kill()
     faults.resume_until_exit(command)
     assert read_content(cluster) == expected
