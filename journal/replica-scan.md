@@ -46,6 +46,8 @@ So the copies on a host without an agent count like those of an OSD that is down
 **Wrong guess:** that storing the PG's id refuses the next job until a repair. Any earlier deep scrub that was clean satisfied that check, and the next job then read the primary without a comparison.
 The refusal now names the differing objects, and a job does not start while the copies of such a data object differ. An erasure-coded PG or a RADOS namespace still has only the weaker check.
 
+On Ceph 18.2.7, `ceph pg repair` left the differing xattr ("1 errors, 0 fixed"), and the runbook's commands waited for good. The runbook now says to remove that copy first.
+
 ## Results
 
 Simulated, one run each: `simulate-hosts --hosts 124 --pgs-per-osd 16 --objects 50000000 --scale 64 --seed 7301 --no-object-class --check`. Every run passed the ground-truth check.

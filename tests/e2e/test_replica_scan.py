@@ -125,8 +125,11 @@ def test_scanned_replica_with_another_valid_backtrace_is_refused_until_it_is_rep
     refusal = cluster.run_nsrebuild("plan", "--restart", *options, expected_code=faults.EXIT_REFUSED).stderr
     assert f"Repair the PGs {pg_id};" in refusal
     cluster.run_nsrebuild("plan", "--restart", expected_code=faults.EXIT_REFUSED)
+    cluster.environment["CEPH_ARGS"] = ""  # The OSD needs its `osd_data`.
+    # As the runbook says, because `ceph pg repair` of Ceph 18 leaves a differing xattr.
+    restart_after_edits(cluster, replicas[0], [(name, "remove")], pool=cluster.data_pool)
     repair_pg(cluster, pg_id, replicas[0])
-    assert PlanResult(cluster, *options).content == expected
+    assert PlanResult(cluster, *restrict_devices(cluster, *replicas)).content == expected
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "slow"])

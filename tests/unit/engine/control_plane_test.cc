@@ -250,15 +250,12 @@ TEST_F(ControlPlaneTest, SuccessorAdoptsTheRunningAttemptsOfAThousandAgents) {
 }
 
 TEST_F(ControlPlaneTest, SuccessorAdoptsTheAttemptsOfABranchThatReachesItsStageLate) {
-  const auto run_work = [](Coordinator& coordinator, std::string name, size_t task_count) {
-    coordinator.run_stage({.name = std::move(name),
-                           .function = "work",
-                           .tasks = std::vector(task_count, TaskSpec{.range = {0, 119}})});
-  };
-  program_.driver = [&](Coordinator& coordinator, std::string_view) {
-    const auto branch = coordinator.start_branch([&](Coordinator& runner) { run_work(runner, "early", 1); });
+  program_.functions["early"] = [this](TaskContext&) { simulator_.sleep_for(seconds(12)); };
+  program_.driver = [this](Coordinator& coordinator, std::string_view) {
+    const auto branch = coordinator.start_branch(
+        [](Coordinator& runner) { runner.run_stage({.name = "early", .tasks = {{}}}); });
     simulator_.sleep_for(seconds(2));
-    run_work(coordinator, "late", 7);
+    coordinator.run_stage({.name = "work", .tasks = std::vector(7, TaskSpec{.range = {0, 119}})});
     branch->join();
     return "";
   };
@@ -268,7 +265,7 @@ TEST_F(ControlPlaneTest, SuccessorAdoptsTheAttemptsOfABranchThatReachesItsStageL
     wait_until([&] { return step_count_ >= 100; });
     command->crash_node();
     wait_for_stages();
-    EXPECT_EQ(step_count_, 8 * 120);
+    EXPECT_EQ(step_count_, 7 * 120);
   });
 }
 
