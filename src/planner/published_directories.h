@@ -6,7 +6,13 @@
 
 namespace nsrebuild::planner {
 
+struct PublishedDirectory {
+  // Sorted. The job has not seen the last journaled change of these names, and has left their dentries alone.
+  std::vector<std::string> undecided_names;
+  static constexpr size_t kRequiredFieldCount = 0;
+  NSREBUILD_FIELDS(undecided_names)
+};
 // Key: evidence::get_inode_key(inode). A key may be repeated.
-constexpr Dataset<NoPayload> kPublishedDirectoriesDataset{"published_directories"};
+constexpr Dataset<PublishedDirectory> kPublishedDirectoriesDataset{"published_directories"};
 
 }  // namespace nsrebuild::planner

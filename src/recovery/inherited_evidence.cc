@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "evidence/records.h"
+#include "evidence/system_evidence.h"
 #include "planner/object_writers.h"
 #include "recovery/inherited/damaged_ranges.h"
 #include "recovery/inherited/earlier_plan.h"
@@ -163,9 +164,11 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec entries{.name = kEntriesStage};
   engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
   engine::StageSpec purges{.name = kPurgesStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
-  engine::StageSpec attributes{.name = kAttributesStage};
+  engine::StageSpec attributes{.name = kAttributesStage,
+                               .side_inputs = {std::string(evidence::kEvidenceDataset)}};
   engine::StageSpec ranges{.name = kRangesStage};
-  engine::StageSpec published{.name = kPublishedStage};
+  engine::StageSpec published{.name = kPublishedStage,
+                              .side_inputs = {evidence::kEvidenceDataset, evidence::kSystemEvidenceDataset}};
   std::vector<job::RecoveryJob> unserved_jobs;
   std::set<uint64_t> directory_keys;
   std::map<uint64_t, std::vector<job::CommitBand>> successors;

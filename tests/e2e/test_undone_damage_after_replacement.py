@@ -6,6 +6,7 @@ A write of the mount prevents the rollback of that job. Unless stated otherwise,
 import pytest
 
 from harness import damage
+from harness.mount import Mount
 from harness.objects import format_object_name, read_object, read_omap
 from harness.replacement import write_through_mount
 from test_snapshot_access import OWNER_UID
@@ -74,9 +75,8 @@ def test_restored_private_directory_proves_the_owner_of_its_file(cluster, has_mo
     assert tree["/home/file"].uid == OWNER_UID, "the successor takes the restored attributes for lost"
 
 
-@pytest.mark.parametrize("written_directory", ["/project", "/scratch"], ids=["kept", "control"])
-def test_file_of_a_restored_journal_replaces_a_stored_link(cluster, written_directory):
-    """Only the journal has `mv partial current`. The control's mount writes in another directory."""
+def recover_with_restored_journal(cluster, change_through_mount):
+    """Only the journal has `mv partial current`. Returns the contents of the files by path."""
     with cluster.mount_client() as client:
         for directory in ("/scratch", "/project", "/versions"):
             client.make_directories(directory)
@@ -92,11 +92,30 @@ def test_file_of_a_restored_journal_replaces_a_stored_link(cluster, written_dire
     journal = {name: read_object(pool, name) for name in damage.list_journal_objects(cluster, 0)}
     damage.delete_objects(cluster, journal)
     cluster.run_nsrebuild("plan")
-    write_through_mount(cluster, f"{written_directory}/new")
+    with Mount(cluster, "--read-write") as mount:
+        change_through_mount(mount)
     for name, content in journal.items():
         pool.write_full(name, content)
 
     cluster.recover_filesystem("--restart")
 
-    files = {path: entry.content for path, entry in cluster.snapshot_tree().items() if not entry.is_directory}
+    return {path: entry.content for path, entry in cluster.snapshot_tree().items() if not entry.is_directory}
+
+
+@pytest.mark.parametrize("written_directory", ["/project", "/scratch"], ids=["kept", "control"])
+def test_file_of_a_restored_journal_replaces_a_stored_link(cluster, written_directory):
+    """The control's mount writes in another directory."""
+    files = recover_with_restored_journal(
+        cluster, lambda mount: (mount / f"{written_directory}/new").write_bytes(b"new")
+    )
     assert files["/project/current"] == b"current", f"the stored link outranks the restored journal: {files}"
+
+
+def test_file_of_the_mount_keeps_its_name_against_a_restored_journal(cluster):
+    def replace_link(mount):
+        (mount / "/project/current").unlink()
+        (mount / "/project/current").write_bytes(b"mount")
+
+    files = recover_with_restored_journal(cluster, replace_link)
+    assert files["/project/current"] == b"mount"
+    assert b"current" in files.values()

@@ -171,11 +171,11 @@ bool find_damaged_pgs(const engine::StageResult& resolved, StageParameters& para
 
 bool is_in_damaged_pg(const StageParameters& parameters, const cephfs::FileLayout& layout, InodeNumber inode,
                       uint64_t index) {
-  if (const auto gaps = parameters.pool_gaps.find(layout.pool); gaps != parameters.pool_gaps.end()) {
-    const uint32_t position =
-        store::compute_position(layout.pool_namespace, cephfs::format_object_name(inode, index));
-    const auto next_gap = gaps->second.upper_bound(position);
-    if (next_gap != gaps->second.begin() && position <= std::prev(next_gap)->second) return true;
+  if (!parameters.pool_gaps.empty() &&
+      rules::find_pool_gap(
+          parameters.pool_gaps, layout.pool,
+          store::compute_position(layout.pool_namespace, cephfs::format_object_name(inode, index)))) {
+    return true;
   }
   const auto damaged = parameters.damaged_pgs.find(layout.pool);
   return damaged != parameters.damaged_pgs.end() &&

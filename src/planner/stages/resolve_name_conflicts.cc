@@ -151,7 +151,9 @@ class NameConflictResolver {
     const rules::Resolution resolution = resolutions_.read_last(key).value_or(rules::Resolution{});
     const rules::DirectoryState& directory = resolution.directory;
     directory_version_ = rules::find_current_version(resolution);
-    is_published_ = published_.read_last(key).has_value();
+    publications_.clear();
+    published_.read_group(key,
+                          [&](PublishedDirectory&& record) { publications_.push_back(std::move(record)); });
     std::vector<NameRecord> unnamed_records = read_unnamed_records(key);
     const auto read_records = [&](const auto& consume) {
       for (NameRecord& record : unnamed_records) consume(std::move(record));
@@ -216,7 +218,9 @@ class NameConflictResolver {
     state.conflict.is_parent_closed = !row.accepts_entries();
     state.conflict.is_spelling_lost = row.has_character_map() && !state.has_dentry_of_candidate();
     state.directory_version = directory_version_;
-    state.is_published = is_published_;
+    state.is_published = absl::c_any_of(publications_, [&](const PublishedDirectory& record) {
+      return !absl::c_binary_search(record.undecided_names, state.name);
+    });
     rules::adopt_leaf_state(directory, leaf, state);
     std::vector<std::string> keys;
     if (leaf != nullptr && leaf->key_count > 0 &&
@@ -342,11 +346,11 @@ class NameConflictResolver {
   std::unique_ptr<engine::RecordCursor<NameRecord>> names_;
   engine::GroupReader<rules::Resolution> resolutions_;
   engine::GroupReader<DirectoryRow> rows_;
-  engine::GroupReader<NoPayload> published_;
+  engine::GroupReader<PublishedDirectory> published_;
   std::shared_ptr<std::vector<rules::Renumbering>>
-      renumberings_;                // Of the directory that is being collected.
-  uint64_t directory_version_ = 0;  // Likewise.
-  bool is_published_ = false;       // Likewise.
+      renumberings_;                              // Of the directory that is being collected.
+  uint64_t directory_version_ = 0;                // Likewise.
+  std::vector<PublishedDirectory> publications_;  // Likewise.
   DiscardedUpdateRestrictor discarded_updates_{context_, emitter_.get_settings()};
   OutdatedCopyCheck outdated_copies_{context_, emitter_};
   const size_t names_per_read_ = std::clamp<size_t>(context_.get_memory_budget() / kBytesPerWaitingName,

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "planner/dirfrag_reader.h"
+#include "publish/object_lock.h"
 #include "publish/write_intent.h"
 
 namespace nsrebuild::recovery {
@@ -10,6 +12,18 @@ namespace nsrebuild::recovery {
 const std::vector<publish::Subtree>& EarlierPlan::get_write_intents() {
   if (!write_intents_) write_intents_ = publish::read_write_intents(job_.get_store(), get_location());
   return *write_intents_;
+}
+
+bool EarlierPlan::may_have_written(cephfs::DirfragId dirfrag) {
+  if (std::ranges::count(get_write_intents(), "/", &publish::Subtree::path) > 0) return true;
+  std::string path = "/";
+  const uint64_t key = evidence::get_inode_key(dirfrag.inode);
+  read_records(plan::kPlannedDirectoriesDataset, {key, key},
+               [&](const auto& directory) { path = directory.path; });
+  if (publish::has_write_intent(get_write_intents(), path)) return true;
+  const plan::ObjectChange change{
+      .object = planner::get_dirfrag_object(job_.get_parameters().settings.metadata_pool, dirfrag)};
+  return publish::read_object_claims(job_.get_store(), get_location(), std::array{&change}).front();
 }
 
 bool EarlierPlan::read_entries(std::string_view dataset, engine::KeyRange range,
@@ -27,7 +41,7 @@ bool EarlierPlan::read_entries(std::string_view dataset, engine::KeyRange range,
   } catch (const store::StoreError&) {
     throw;
   } catch (const Error& error) {
-    if (!std::exchange(has_warned_, true))
+    if (!std::exchange(is_damaged_, true))
       spdlog::warn("part of the plan of job {} is unreadable: {}", job_number_, error.what());
     return false;
   }

@@ -14,6 +14,8 @@ class EarlierPlan {
 
   engine::JobLocation get_location() const { return job_.get_counter().get_job_location(job_number_); }
   const std::vector<publish::Subtree>& get_write_intents();
+  // Whether a publisher or a mount may have applied the planned change to `dirfrag`.
+  bool may_have_written(cephfs::DirfragId dirfrag);
 
   // Calls `consume` for each readable record in `range`. Damage to its plan is a reason for replacing a job.
   template <class Record, class Consumer>
@@ -31,12 +33,15 @@ class EarlierPlan {
   bool read_entries(std::string_view dataset, engine::KeyRange range,
                     const std::function<void(uint64_t, std::string_view)>& consume);
 
+  // Whether a read has met an unreadable part.
+  bool is_damaged() const { return is_damaged_; }
+
  private:
   const job::RecoveryJob& job_;
   uint64_t job_number_;
   std::unique_ptr<engine::DatasetReader> datasets_;
   std::optional<std::vector<publish::Subtree>> write_intents_;
-  bool has_warned_ = false;
+  bool is_damaged_ = false;
 };
 
 // Returns ranges that cover all keys, one for each task that reads a whole dataset of an EarlierPlan.

@@ -11,7 +11,8 @@ namespace nsrebuild::recovery {
 // `job` is the replaced job.
 void add_lost_attribute_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks);
 
-// Appends records of evidence::InheritedDentry::kLostAttributes.
+// Appends records of evidence::InheritedDentry::kLostAttributes to evidence::kEvidenceDataset, which must be
+// a side input.
 void scan_lost_attributes(engine::TaskContext& context, const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery

@@ -85,8 +85,9 @@ bool has_snapshot_insertion(const InodeRepairs& repairs) {
 
 class SnapshotRepairScanner {
  public:
-  explicit SnapshotRepairScanner(engine::TaskContext& context)
+  SnapshotRepairScanner(engine::TaskContext& context, const job::RecoveryJob& job)
       : context_(context),
+        job_(job),
         stage_(deserialize<InheritStage>(context.get_stage_parameters())),
         dentries_(context, kPlannedDentriesDataset),
         evidence_(context.open_table(evidence::kEvidenceDataset)) {}
@@ -124,6 +125,13 @@ class SnapshotRepairScanner {
     return stored != nullptr ? dentry.prior == *stored : !dentry.prior;
   }
 
+  // The operator may also have restored a dirfrag that the job has not written.
+  bool is_written_by_job(const PlannedDentry& dentry) {
+    return !is_unwritten(dentry) &&
+           plans_.try_emplace(dentry.job_number, job_, dentry.job_number)
+               .first->second.may_have_written({dentry.position.directory, dentry.position.frag});
+  }
+
   bool has_inherited_move(InodeNumber inode, uint64_t job_number) const {
     return std::ranges::any_of(
         read_inode_evidence(*evidence_, inode).inherited_dentries, [&](const InheritedDentry& record) {
@@ -133,11 +141,11 @@ class SnapshotRepairScanner {
 
   // A later job has inherited the repair of an earlier one, so its own includes what it has kept of that.
   void inherit_newest_repair(InodeNumber inode, const InodeRepairs& repairs) {
-    const auto is_pending = [this](const PlannedDentry& dentry) { return is_unwritten(dentry); };
+    const auto is_written = [this](const PlannedDentry& dentry) { return is_written_by_job(dentry); };
     for (const auto& [job_number, dentries] : repairs) {
-      if (std::ranges::all_of(dentries, is_pending) && !has_inherited_move(inode, job_number)) continue;
+      if (std::ranges::none_of(dentries, is_written) && !has_inherited_move(inode, job_number)) continue;
       for (const PlannedDentry& dentry : dentries) {
-        if (dentry.planned && is_pending(dentry)) inherit_dentry(inode, dentry);
+        if (dentry.planned && is_unwritten(dentry)) inherit_dentry(inode, dentry);
       }
       return;
     }
@@ -168,14 +176,16 @@ class SnapshotRepairScanner {
   }
 
   engine::TaskContext& context_;
+  const job::RecoveryJob& job_;
+  std::map<uint64_t, EarlierPlan> plans_;  // By job number.
   const InheritStage stage_;
   engine::GroupReader<PlannedDentry> dentries_;
   std::unique_ptr<engine::Table> evidence_;
   planner::ReadBatch reads_;
 };
 
-void scan_snapshot_repairs(engine::TaskContext& context) {
-  SnapshotRepairScanner scanner(context);
+void scan_snapshot_repairs(engine::TaskContext& context, const job::RecoveryJob& job) {
+  SnapshotRepairScanner scanner(context, job);
   engine::for_each_key_batch(context, {kPlannedDentriesDataset},
                              [&](std::span<const uint64_t> keys) { scanner.scan_keys(keys); });
 }
@@ -192,7 +202,7 @@ bool has_planned_snapshots(const job::RecoveryJob& job, uint64_t job_number) {
 
 void register_snapshot_repair_tasks(engine::TaskRegistry& registry, const job::RecoveryJob& job) {
   registry[kListStage] = [job](engine::TaskContext& context) { list_planned_dentries(context, job); };
-  registry[kInheritStage] = scan_snapshot_repairs;
+  registry[kInheritStage] = [job](engine::TaskContext& context) { scan_snapshot_repairs(context, job); };
 }
 
 void inherit_snapshot_repairs(engine::StageRunner& runner, const job::RecoveryJob& job,

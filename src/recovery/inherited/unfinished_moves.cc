@@ -4,13 +4,10 @@
 #include <set>
 
 #include "cephfs/backtrace.h"
-#include "evidence/plain_file.h"
 #include "evidence/plausibility.h"
 #include "planner/dirfrag_reader.h"
 #include "publish/commit_table.h"
 #include "publish/move_log.h"
-#include "publish/object_lock.h"
-#include "publish/write_intent.h"
 #include "recovery/inherited/earlier_plan.h"
 #include "recovery/inherited/evidence_access.h"
 #include "scan/evidence_writer.h"
@@ -56,20 +53,6 @@ struct MoveLogTask {
                    has_unknown_successor, writing_successors)
 };
 
-// Whether `plan` has a readable evidence record of `inode` for which `is_match` holds.
-template <class Record>
-bool has_evidence(EarlierPlan& plan, InodeNumber inode, const std::function<bool(const Record&)>& is_match) {
-  const uint64_t key = evidence::get_inode_key(inode);
-  bool is_found = false;
-  plan.read_payloads(evidence::kEvidenceDataset, {key, key}, [&](std::string_view payload) {
-    evidence::expand_payload(inode, payload, [&](evidence::Evidence&& evidence) {
-      const auto* record = std::get_if<Record>(&evidence);
-      is_found |= record != nullptr && is_match(*record);
-    });
-  });
-  return is_found;
-}
-
 // Whether `plan` has evidence of `inode`, and all of it is readable.
 bool has_readable_evidence(EarlierPlan& plan, InodeNumber inode) {
   const uint64_t key = evidence::get_inode_key(inode);
@@ -85,19 +68,6 @@ bool has_inherited_dentry(EarlierPlan& plan, InodeNumber inode, const InheritedD
     return inherited.job_number == record.job_number && inherited.encoded_dentry == record.encoded_dentry &&
            inherited.has_lost_ownership == has_lost_ownership;
   });
-}
-
-// Whether a publisher or a mount may have applied the planned change to the dirfrag of `position`.
-bool may_be_written(store::ObjectReader& reader, store::PoolId pool, EarlierPlan& plan,
-                    const publish::DentryPosition& position) {
-  std::string path = "/";
-  const uint64_t key = evidence::get_inode_key(position.directory);
-  plan.read_records(plan::kPlannedDirectoriesDataset, {key, key},
-                    [&](const auto& directory) { path = directory.path; });
-  if (publish::has_write_intent(plan.get_write_intents(), path)) return true;
-  const plan::ObjectChange change{.object =
-                                      planner::get_dirfrag_object(pool, {position.directory, position.frag})};
-  return publish::read_object_claims(reader, plan.get_location(), std::array{&change}).front();
 }
 
 std::vector<evidence::FragmentSummary> read_scanned_fragments(EarlierPlan& plan, InodeNumber directory) {
@@ -281,11 +251,12 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
     return later_plans.try_emplace(number, job, number).first->second;
   };
   const auto may_be_served = [&](const publish::Move& move) {
-    return task.has_unknown_successor || may_be_written(context.get_store(), pool, plan, move.target) ||
+    return task.has_unknown_successor || plan.may_have_written({move.target.directory, move.target.frag}) ||
            std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
              EarlierPlan& later_plan = get_later_plan(successor.job_number);
-             return may_be_written(context.get_store(), pool, later_plan,
-                                   find_planned_position(later_plan, move).value_or(move.target));
+             const publish::DentryPosition position =
+                 find_planned_position(later_plan, move).value_or(move.target);
+             return later_plan.may_have_written({position.directory, position.frag});
            });
   };
   // A client's chmod is lost with the dentry through which an MDS has served the inode. Replay restores a

@@ -111,6 +111,14 @@ uint64_t count_object_bytes(const cephfs::FileLayout& layout, uint64_t index, ui
 
 }  // namespace
 
+std::optional<uint32_t> find_pool_gap(const PoolGaps& gaps, int64_t pool, uint32_t position) {
+  const auto pool_gaps = gaps.find(pool);
+  if (pool_gaps == gaps.end()) return std::nullopt;
+  const auto next_gap = pool_gaps->second.upper_bound(position);
+  if (next_gap == pool_gaps->second.begin() || position > std::prev(next_gap)->second) return std::nullopt;
+  return std::prev(next_gap)->first;
+}
+
 bool IncompleteFile::may_lack_first_object() const {
   if (backtrace_object != BacktraceObject::kPresent) return true;
   if (size == 0 || !layout.custom || layout.custom->pool_namespace.empty() ||

@@ -32,6 +32,9 @@ using PoolGaps = std::map<int64_t, std::map<uint32_t, uint32_t>>;
 // One record, under key 0.
 constexpr Dataset<PoolGaps> kPoolGapsDataset{"pool_gaps"};
 
+// Returns the first position of the range that contains `position`.
+std::optional<uint32_t> find_pool_gap(const PoolGaps& gaps, int64_t pool, uint32_t position);
+
 // With n objects per PG, some PG is empty by chance with probability pg_count * e^-n: here below 0.001.
 inline bool expects_no_empty_pg(uint64_t object_count, uint64_t pg_count) {
   return object_count / pg_count >= 6 + uint64_t(std::bit_width(pg_count));
