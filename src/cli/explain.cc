@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "base/path.h"
 #include "base/text.h"
 #include "base/time_text.h"
 #include "cli/commands.h"
@@ -41,10 +42,25 @@ std::vector<cephfs::InodeNumber> find_head_inodes(const CommittedPlan& plan, con
   return inodes;
 }
 
+constexpr std::string_view kSnapDirectory = "/.snap/";
+
+// Whether `record` is at the snapshot that `snapshot_path`, DIR/.snap/NAME, enters. A directory below that of
+// a snapshot has it both as NAME and as _NAME_INODE.
+bool is_record_of_snapshot(const AuditRecord& record, std::string_view snapshot_path) {
+  const size_t record_end = record.path.find(kSnapDirectory);
+  if (record_end == std::string::npos) return false;
+  const std::string_view record_name =
+      std::string_view(record.path).substr(record_end + kSnapDirectory.size());
+  const size_t end = snapshot_path.find(kSnapDirectory);
+  const std::string_view name = snapshot_path.substr(end + kSnapDirectory.size());
+  return (name == record_name &&
+          is_within_subtree(snapshot_path.substr(0, end), record.path.substr(0, record_end))) ||
+         name == fmt::format("_{}_{}", record_name, record.inode);
+}
+
 // For DIR/.snap/NAME/ENTRY, returns the inodes that have a finding at the snapshot or at DIR/ENTRY, and those
 // that DIR/ENTRY names outside snapshots. Returns none for any other path.
 std::vector<cephfs::InodeNumber> find_snapshot_inodes(const CommittedPlan& plan, const std::string& path) {
-  constexpr std::string_view kSnapDirectory = "/.snap/";
   const size_t begin = path.find(kSnapDirectory);
   if (begin == std::string::npos) return {};
   const std::string snapshot_path = path.substr(0, path.find('/', begin + kSnapDirectory.size()));
@@ -54,8 +70,8 @@ std::vector<cephfs::InodeNumber> find_snapshot_inodes(const CommittedPlan& plan,
   const std::string clone_path = std::string(head_path).insert(head_path.rfind('/'), "/.snap/*");
   std::vector<cephfs::InodeNumber> inodes = find_head_inodes(plan, head_path);
   for_each_effective_record(plan, {}, [&](const AuditRecord& record) {
-    if ((record.path == snapshot_path || record.path == head_path || record.path == clone_path ||
-         record.previous_path == head_path) &&
+    if ((is_record_of_snapshot(record, snapshot_path) || record.path == head_path ||
+         record.path == clone_path || record.previous_path == head_path) &&
         !absl::c_linear_search(inodes, record.inode))
       inodes.push_back(record.inode);
   });
@@ -275,8 +291,11 @@ void run_explain(const CommonOptions& options, const std::string& target) {
   for (const cephfs::InodeNumber inode :
        target_inode ? std::vector{*target_inode} : find_path_inodes(plan, path, subtrees)) {
     // The inodes of a path in a snapshot are those outside it.
-    const Explanation explanation =
-        explain_inode(plan, inode, path.find("/.snap/") == std::string::npos ? path : "", subtrees);
+    const bool is_in_snapshot = path.find(kSnapDirectory) != std::string::npos;
+    Explanation explanation = explain_inode(plan, inode, is_in_snapshot ? "" : path, subtrees);
+    if (is_in_snapshot && explanation.records.empty())
+      explanation.caveats.emplace_back(
+          "That is the inode outside snapshots. The snapshot may have another one.");
     if (!options.is_json()) print_explanation(explanation);
     documents.push_back(make_explanation_json(explanation));
   }
