@@ -19,8 +19,9 @@ def create_other_filesystem(cluster):
     wait_until(is_other_active, "rank 0 of the filesystem 'other' is active")
 
 
-@pytest.mark.parametrize("is_foreign", [True, False], ids=["other-filesystem", "control"])
-def test_journal_of_another_filesystem_counts_as_lost(start_cluster, is_foreign):
+@pytest.mark.parametrize("step", ["reset", "import", "control"])
+def test_journal_of_another_filesystem_is_not_replayed(start_cluster, step):
+    """`step` is the operator's answer to the refusal. The control imports only the filesystem's own journal."""
     cluster = start_cluster(standbys=2)
     create_other_filesystem(cluster)
     with cluster.mount_client() as client:
@@ -42,15 +43,25 @@ def test_journal_of_another_filesystem_counts_as_lost(start_cluster, is_foreign)
     cluster.run_monitor_command("fs fail", fs_name="other", yes_i_really_mean_it=True)
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
-    export_path = cluster.directory / "journal.bin"
-    source_name = "other" if is_foreign else cluster.filesystem_name
-    for name, command in ((source_name, "export"), (cluster.filesystem_name, "import")):
-        cluster.run_tool("cephfs-journal-tool", f"--rank={name}:0", "journal", command, export_path)
 
-    cluster.recover_filesystem()
+    def run_journal_tool(name, *arguments):
+        cluster.run_tool("cephfs-journal-tool", f"--rank={name}:0", "journal", *arguments)
+
+    for name in ("other", cluster.filesystem_name):
+        run_journal_tool(name, "export", cluster.directory / f"{name}.bin")
+    if step != "control":
+        run_journal_tool(cluster.filesystem_name, "import", cluster.directory / "other.bin")
+        refusal = cluster.run_nsrebuild("plan", expected_code=3).stderr
+        assert "the journal of rank 0 is that of another filesystem" in refusal
+        cluster.reset_journal()
+    if step != "reset":
+        run_journal_tool(
+            cluster.filesystem_name, "import", cluster.directory / f"{cluster.filesystem_name}.bin"
+        )
+
+    cluster.recover_filesystem("--restart")
 
     tree = cluster.snapshot_tree()
     assert "/bob/file" not in tree, "the tree has a file of the other filesystem"
     assert tree["/alice/file"] == expected["/alice/file"]
-    assert ("/alice/link" in tree) != is_foreign
-    assert ("journal-damaged" in {record["code"] for record in cluster.read_audit_log()}) == is_foreign
+    assert ("/alice/link" in tree) == (step != "reset")

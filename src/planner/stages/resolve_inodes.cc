@@ -8,6 +8,7 @@
 #include "planner/discarded_updates.h"
 #include "planner/emitter.h"
 #include "planner/evidence_corrector.h"
+#include "planner/foreign_journals.h"
 #include "planner/journal_authority.h"
 #include "planner/journal_traces.h"
 #include "planner/lost_objects.h"
@@ -272,6 +273,7 @@ class InodeResolver {
 
   void emit_resolution(const InodeEvidence& evidence) {
     if (evidence.inode == cephfs::kGlobalSnapRealmInode) return;
+    foreign_journals_.check_inode(evidence);
     if (const auto pool = rules::find_detached_pool(evidence, settings_))
       context_.add_counter(get_detached_pool_counter(*pool), 1);
     Resolution resolution = rules::resolve_inode(evidence, settings_);
@@ -349,6 +351,7 @@ class InodeResolver {
   DiscardedUpdateRestrictor discarded_updates_{context_, settings_};
   JournalTraceRecorder journal_traces_{context_, settings_};
   ReplayChecker replay_checker_{context_};
+  ForeignJournalCheck foreign_journals_{context_, settings_};
   check::FactRecorder facts_{context_};
   ObjectSpanBuilder span_builder_{uses_shortcuts_ ? evidence::kMaxSingleObjectCount : SIZE_MAX};
   std::optional<engine::GroupReader<scan::ExpiredPurge>> expired_purges_;  // Opened on first use.

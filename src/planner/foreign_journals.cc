@@ -1,0 +1,56 @@
+#include "planner/foreign_journals.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "planner/stages.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using Sign = ForeignJournalCheck::Sign;
+
+std::string get_sign_maximum(cephfs::Rank rank, Sign sign) {
+  return fmt::format("journal_origin/{}/{}", rank, static_cast<int>(sign));
+}
+
+}  // namespace
+
+void ForeignJournalCheck::check_inode(const evidence::InodeEvidence& evidence) {
+  if (!evidence.journal_primary) return;
+  const cephfs::Rank rank = evidence.journal_primary->rank;
+  const evidence::InodeSummary& journaled = evidence.journal_primary->summary;
+  if (journaled.layout.pool >= 0 && journaled.layout.pool != settings_.metadata_pool) {
+    report_sign(rank, absl::c_linear_search(settings_.data_pools, journaled.layout.pool) ? Sign::kOwnPool
+                                                                                         : Sign::kOtherPool);
+  }
+  for (const evidence::StoredPrimary& stored : evidence.stored_primaries) {
+    if (stored.summary.birth_seconds != journaled.birth_seconds ||
+        stored.summary.birth_nanoseconds != journaled.birth_nanoseconds)
+      report_sign(rank, Sign::kOtherBirthTime);
+  }
+}
+
+void ForeignJournalCheck::report_sign(cephfs::Rank rank, Sign sign) {
+  if (reported_signs_.emplace(rank, sign).second) context_.raise_maximum(get_sign_maximum(rank, sign), 1);
+}
+
+void require_no_foreign_journal(const engine::StageResult& resolved, const evidence::Settings& settings) {
+  for (const cephfs::Rank rank : settings.ranks) {
+    const auto has_sign = [&](Sign sign) {
+      return get_count(resolved.maxima, get_sign_maximum(rank, sign)) > 0;
+    };
+    if (has_sign(Sign::kOwnPool) || !has_sign(Sign::kOtherPool) || !has_sign(Sign::kOtherBirthTime)) continue;
+    throw Error(
+        fmt::format(
+            "the journal of rank {0} is that of another filesystem: its inodes use no data pool of '{1}', "
+            "and "
+            "have other birth times than the stored ones. Run `cephfs-journal-tool --rank={1}:{0} journal "
+            "reset`, import the export of this rank if you have it, and run `nsrebuild recover --fs {1} "
+            "--restart`",
+            rank, settings.filesystem_name),
+        ExitCode::kRefused);
+  }
+}
+
+}  // namespace nsrebuild::planner
