@@ -39,21 +39,45 @@ void ReplayChecker::check_inode_in_use(InodeNumber inode) {
 }
 
 // The MDS raises an fnode's version without an event when it drops the dentries of removed snapshots. It
-// changes the mtime only with an event.
+// changes the mtime and the rctime only with an event. Each log segment starts with the fnodes of the rank's
+// subtree roots, whose rctime follows the changes of every directory below.
 void ReplayChecker::check_dirfrags(const evidence::InodeEvidence& evidence) {
-  if (evidence.retained_frags.empty()) return;
+  if (evidence.journal_fnodes.empty()) return;
   for (const evidence::FragmentSummary& stored : evidence.fragments) {
     const auto journaled = evidence.journal_fnodes.find(stored.frag);
     if (!stored.fnode || journaled == evidence.journal_fnodes.end() ||
         stored.fnode->version <= journaled->second.version ||
-        stored.fnode->fragstat.mtime <= journaled->second.fragstat.mtime ||
-        !absl::c_linear_search(evidence.retained_frags, stored.frag))
+        (stored.fnode->fragstat.mtime <= journaled->second.fragstat.mtime &&
+         stored.fnode->rstat.ctime <= journaled->second.rstat.ctime))
       continue;
+    if (const std::optional<cephfs::Rank> rank = find_subtree_rank({evidence.inode, stored.frag}))
+      context_.raise_maximum(get_outdated_journal_maximum(*rank), 1);
+    if (!absl::c_linear_search(evidence.retained_frags, stored.frag)) continue;
     for (const evidence::JournalVersions& versions : evidence.journal_versions) {
       if (versions.frag == stored.frag)
         context_.raise_maximum(get_outdated_journal_maximum(versions.rank), 1);
     }
   }
+}
+
+std::optional<cephfs::Rank> ReplayChecker::find_subtree_rank(cephfs::DirfragId root) {
+  if (!subtree_ranks_) {
+    subtree_ranks_.emplace();
+    for (auto cursor = context_.open_cursor(scan::kJournalCoverageDataset, {}); cursor->is_valid();
+         cursor->advance()) {
+      const scan::JournalCoverage coverage = cursor->get_record();
+      std::set<InodeNumber> exported;  // The rank may have exported one fragment of its root.
+      for (const auto& [dirfrag, is_root] : coverage.boundaries) {
+        if (!is_root || coverage.uncertain_roots.contains(dirfrag)) exported.insert(dirfrag.inode);
+      }
+      for (const auto& [dirfrag, is_root] : coverage.boundaries) {
+        if (!exported.contains(dirfrag.inode))
+          subtree_ranks_->emplace(dirfrag, static_cast<cephfs::Rank>(cursor->get_key()));
+      }
+    }
+  }
+  const auto found = subtree_ranks_->find(root);
+  return found == subtree_ranks_->end() ? std::nullopt : std::optional(found->second);
 }
 
 InodeNumber get_free_inode_in_use(const engine::StageResult& resolved, cephfs::Rank rank) {

@@ -18,7 +18,11 @@ class ReplayChecker {
   void check_dirfrags(const evidence::InodeEvidence& evidence);
 
  private:
+  // Returns the rank whose journal ends with a subtree at `root`.
+  std::optional<cephfs::Rank> find_subtree_rank(cephfs::DirfragId root);
+
   engine::TaskContext& context_;
+  std::optional<std::map<cephfs::DirfragId, cephfs::Rank>> subtree_ranks_;
   std::map<cephfs::Rank, cephfs::InodeTable> tables_;  // Those that have been read.
 };
 
