@@ -102,6 +102,8 @@ struct RecordCollector {
       evidence.journal_primary = std::move(record);
       return;
     }
+    evidence.has_journaled_access_change |=
+        has_other_directory_access(record.summary, evidence.journal_primary->summary);
     if (get_journal_order(record) > get_journal_order(*evidence.journal_primary))
       std::swap(record, *evidence.journal_primary);
     if (has_explicit_mtime(evidence.journal_primary->summary)) {
@@ -254,6 +256,12 @@ bool have_same_time_warp(const cephfs::Inode& left, const cephfs::Inode& right) 
 void lower_time_warp_ctime(cephfs::Time ctime, InodeSummary& summary) {
   if (summary.open_file && ctime < make_time(summary.open_file->ctime_ns))
     summary.open_file->ctime_ns = count_nanoseconds(ctime);
+}
+
+bool has_other_directory_access(const InodeSummary& left, const InodeSummary& right) {
+  return left.directory && right.directory &&
+         (left.directory->ownership != right.directory->ownership ||
+          left.get_acl_denied_bits() != right.get_acl_denied_bits());
 }
 
 void inherit_time_warp_ctime(const cephfs::Inode& earlier, const InodeSummary& earlier_summary,

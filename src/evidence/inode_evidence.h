@@ -59,6 +59,9 @@ struct ObjectSpan {
   uint64_t get_last_index() const { return indexes.back().first + indexes.back().second - 1; }
 };
 
+// Whether both are of a directory, and differ in its owner, mode or ACL.
+bool has_other_directory_access(const InodeSummary& left, const InodeSummary& right);
+
 struct InodeEvidence {
   InodeNumber inode = 0;
   std::vector<StoredPrimary> stored_primaries;
@@ -70,6 +73,7 @@ struct InodeEvidence {
   bool has_dirty_journal_primary = false;
   bool has_pending_backtrace = false;  // These two hold for some JournalPrimary.
   bool is_created_in_journal = false;
+  bool has_journaled_access_change = false;  // has_other_directory_access holds for two of them.
   std::vector<PeerRename> peer_renames;
   std::vector<StoredRemote> stored_remotes;
   std::vector<JournalRemote> journal_remotes;  // The dirty ones.

@@ -318,11 +318,10 @@ void resolve_directory_state(const InodeEvidence& evidence, const Settings& sett
   const std::optional<InodeSummary>& summary = resolution.summary;
   directory.journal_fnode_version = evidence.journal_fnode_version;
   directory.has_changed_ownership =
-      summary && absl::c_any_of(evidence.stored_primaries, [&](const evidence::StoredPrimary& stored) {
-        return stored.summary.directory &&
-               (stored.summary.directory->ownership != summary->directory->ownership ||
-                stored.summary.get_acl_denied_bits() != summary->get_acl_denied_bits());
-      });
+      evidence.has_journaled_access_change ||
+      (summary && absl::c_any_of(evidence.stored_primaries, [&](const evidence::StoredPrimary& stored) {
+         return evidence::has_other_directory_access(stored.summary, *summary);
+       }));
   const evidence::OwnBacktrace* backtrace =
       find_newest_backtrace(evidence, [&](const evidence::OwnBacktrace& candidate) {
         return candidate.object_pool == settings.metadata_pool;
