@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "rules/fragments.h"
+
 namespace nsrebuild::planner {
 namespace {
 
@@ -44,12 +46,19 @@ bool changes_any_name(const std::set<Location>& names, const rules::Resolution& 
 
 }  // namespace
 
-void emit_unjournaled_names(const rules::NameState& state, Emitter& emitter) {
+void emit_unjournaled_names(const rules::NameState& state, const rules::DirectoryState& directory,
+                            Emitter& emitter) {
   const rules::NameConflict& conflict = state.conflict;
   // The MDS does not store the last changes of a removed directory.
   if (conflict.is_parent_deleted) return;
+  const auto unreplayed =
+      directory.unreplayed_versions.empty()
+          ? directory.unreplayed_versions.end()
+          : directory.unreplayed_versions.find(rules::find_name_leaf(directory, state.name));
   const auto is_replayed = [&](const std::optional<evidence::Claim>& change) {
-    return change && !absl::c_binary_search(emitter.get_settings().inactive_ranks, change->source_object);
+    return change &&
+           (unreplayed == directory.unreplayed_versions.end() || change->version > unreplayed->second) &&
+           !absl::c_binary_search(emitter.get_settings().inactive_ranks, change->source_object);
   };
   const auto emit_name = [&](InodeNumber inode) {
     emitter.emit_record(kUnjournaledNamesDataset, inode, UnjournaledName{state.parent, state.name});

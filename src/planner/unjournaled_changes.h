@@ -1,5 +1,6 @@
 // Finds the changes of a plan that the replay of the journals would not store. Replay stores only the dirty
-// dentries of the ranks that are in. It merely caches a clean one, such as an ancestor of a change.
+// dentries of the ranks that are in and have kept their dirfrags. It merely caches a clean one, such as an
+// ancestor of a change.
 #pragma once
 
 #include "engine/groups.h"
@@ -16,7 +17,8 @@ struct UnjournaledName {
 // Key: the inode. A name of it that the plan may change, and that no journal changes in the same way.
 constexpr Dataset<UnjournaledName> kUnjournaledNamesDataset{"unjournaled_names"};
 
-void emit_unjournaled_names(const rules::NameState& state, Emitter& emitter);
+void emit_unjournaled_names(const rules::NameState& state, const rules::DirectoryState& directory,
+                            Emitter& emitter);
 
 // Sets FindingGroup::has_unjournaled_change in `placement` if it changes one of the inode's `names`.
 void mark_unjournaled_changes(engine::GroupReader<UnjournaledName>& names,

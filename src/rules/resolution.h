@@ -83,9 +83,10 @@ struct DirectoryState {
   std::vector<cephfs::SnapInfo> restored_snapshots;
   std::map<cephfs::Frag, uint64_t>
       committed_versions;              // Those below the stored fnode's: see committed_versions.h.
-  bool has_changed_ownership = false;  // A stored dentry has another owner, mode or ACL than the newest copy.
+  bool has_changed_ownership = false;  // Another copy has another owner, mode or ACL than the newest one.
+  std::map<cephfs::Frag, uint64_t> unreplayed_versions;  // See committed_versions.h.
   NSREBUILD_FIELDS(dir_hash, frag_tree, fragments, journal_fnode_version, journal_fnodes, backtrace_depth,
-                   layout, restored_snapshots, committed_versions, has_changed_ownership)
+                   layout, restored_snapshots, committed_versions, has_changed_ownership, unreplayed_versions)
 };
 
 // The backtrace in the inode's own pool.

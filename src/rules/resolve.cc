@@ -347,6 +347,9 @@ void resolve_directory_state(const InodeEvidence& evidence, const Settings& sett
   }
   resolve_fragments(evidence, resolution);
   find_committed_versions(evidence, directory);
+  // They decide only whether the verdict is "No damage".
+  if (settings.ranks.size() > 1 && settings.incomplete_journal_ranks.empty())
+    find_unreplayed_versions(evidence, directory);
 }
 
 }  // namespace

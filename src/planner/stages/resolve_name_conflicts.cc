@@ -207,7 +207,7 @@ class NameConflictResolver {
       });
     }
     state.conflict.is_parent_deleted = row.is_deleted;
-    emit_unjournaled_names(state, emitter_);
+    emit_unjournaled_names(state, directory, emitter_);
     const FragmentSummary* leaf =
         rules::find_fragment(directory, rules::find_name_leaf(directory, state.name));
     if (rules::has_unrecorded_departure(state, leaf))

@@ -41,24 +41,46 @@ bool is_from_range(const evidence::FragmentSummary& stored, const evidence::Jour
           journaled->second.fragstat.mtime == stored.fnode->fragstat.mtime);
 }
 
-}  // namespace
-
-void find_committed_versions(const InodeEvidence& evidence, DirectoryState& directory) {
+// Each range includes those that it continues.
+std::vector<evidence::JournalVersions> list_joined_ranges(const InodeEvidence& evidence) {
   std::vector<evidence::JournalVersions> ranges = evidence.journal_versions;
   absl::c_sort(ranges, [](const evidence::JournalVersions& left, const evidence::JournalVersions& right) {
     return std::tie(left.frag, left.rank, left.epoch, left.first) <
            std::tie(right.frag, right.rank, right.epoch, right.first);
   });
-  for (size_t index = 0; index < ranges.size(); ++index) {
+  for (size_t index = 1; index < ranges.size(); ++index) {
     evidence::JournalVersions& range = ranges[index];
-    if (index > 0 && is_continuation(ranges[index - 1], range)) {
-      range.first = std::min(range.first, ranges[index - 1].first);
-      range.last = std::max(range.last, ranges[index - 1].last);
-    }
+    if (!is_continuation(ranges[index - 1], range)) continue;
+    range.first = std::min(range.first, ranges[index - 1].first);
+    range.last = std::max(range.last, ranges[index - 1].last);
+  }
+  return ranges;
+}
+
+}  // namespace
+
+void find_committed_versions(const InodeEvidence& evidence, DirectoryState& directory) {
+  for (const evidence::JournalVersions& range : list_joined_ranges(evidence)) {
     const evidence::FragmentSummary* stored = find_fragment(directory, range.frag);
     if (stored == nullptr || !stored->fnode || !is_from_range(*stored, range, evidence)) continue;
     if (range.first <= get_committed_version(directory, *stored))
       directory.committed_versions[range.frag] = range.first - 1;
+  }
+}
+
+void find_unreplayed_versions(const InodeEvidence& evidence, DirectoryState& directory) {
+  std::map<cephfs::Frag, evidence::JournalVersions> last_ranges;
+  for (const evidence::JournalVersions& range : list_joined_ranges(evidence)) {
+    evidence::JournalVersions& last = last_ranges.try_emplace(range.frag, range).first->second;
+    // An import repeats the exporter's unstored changes. The wider of two such ranges reports less.
+    if (std::tie(range.last, last.first) > std::tie(last.last, range.first)) last = range;
+  }
+  for (const auto& [frag, range] : last_ranges) {
+    const evidence::FragmentSummary* stored = find_fragment(directory, frag);
+    if (stored == nullptr || !stored->fnode) continue;
+    directory.unreplayed_versions[frag] = absl::c_linear_search(evidence.retained_frags, frag)
+                                              ? std::min(stored->fnode->version, range.first - 1)
+                                              : stored->fnode->version;
   }
 }
 

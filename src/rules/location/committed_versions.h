@@ -13,6 +13,11 @@ namespace nsrebuild::rules {
 // Sets directory.committed_versions. directory.fragments must be set.
 void find_committed_versions(const InodeEvidence& evidence, DirectoryState& directory);
 
+// Sets directory.unreplayed_versions. A rank's replay drops the changes of a dirfrag that it has exported
+// since. This gives the version up to which the stored dirfrag alone has such changes. directory.fragments
+// must be set.
+void find_unreplayed_versions(const InodeEvidence& evidence, DirectoryState& directory);
+
 // Returns 0 if the fnode of `fragment` is unreadable.
 uint64_t get_committed_version(const DirectoryState& directory, const evidence::FragmentSummary& fragment);
 
