@@ -20,7 +20,6 @@ later, so a renamed link was lost. That stage now only marks it, and the placeme
 **Not restricted.** The outdated mode stays. A file that was [moved into the lost dirfrag](bug-move-into-lost-dirfrag.md) and only appended to leaves the same evidence, and must
 keep its mode. So a lost `chmod` is still reverted, but now has a finding at its path.
 
-**Cost.** `attributes-uncertain` appears for each entry of a lost dirfrag whose attributes are from a former location. A link that is right is dropped if the file's own
-journal has lost the change of `nlink`.
+**Cost.** `attributes-uncertain` appears for each entry of a lost dirfrag whose attributes are from a former location. At first, [a live link could be dropped](bug-link-removed-by-outdated-count.md).
 
 **Tests.** `test_outdated_journal_copy.py`, `test_exported_journal_copy.py` and `test_outdated_hard_link.py`. `CopyOfTheAuthorityIsCurrentInALostDirfrag` has the history without doubt.

@@ -100,7 +100,13 @@ void OutdatedCopyCheck::check_link_count(const rules::Resolution& resolution,
     evictions.push_back(
         {LinkDecision::kEvicted, Finding::kPossiblyDeleted, true, location.first, location.second});
   }
-  if (std::ssize(evictions) <= surplus_count) {
+  if (evictions.empty()) return;
+  // Otherwise nlink may be what is outdated, or a link whose removal was in a lost journal.
+  const bool is_count_current =
+      has_lost_journal ? is_count_covered : absl::c_none_of(decisions, [](const LinkDecision& decision) {
+        return decision.note.finding == Finding::kAttributesUncertain;
+      });
+  if (is_count_current && std::ssize(evictions) <= surplus_count) {
     absl::c_move(evictions, std::back_inserter(decisions));
     return;
   }

@@ -42,6 +42,13 @@ class JournalAuthorityTest : public JournalHistoryTest {
     fs.write_object({.object = get_dirfrag(directory_a), .remove = true});
   }
 
+  // The file's nlink stays 1.
+  void journal_link_and_lose_dirfrag(InodeNumber directory, cephfs::Rank rank) {
+    journal_change(directory, 500, rank).remote_bits = {
+        {.name = "link", .version = 500, .inode = file, .dentry_type = DT_REG, .dirty = true}};
+    fs.write_object({.object = get_dirfrag(directory), .remove = true});
+  }
+
   void link_file_in_c(const std::vector<std::string>& names, int32_t link_count) {
     for (const std::string& name : names) fs.add_link(directory_c, name, file);
     fs.edit_dentry(directory_a, "file",
@@ -157,6 +164,27 @@ TEST_F(JournalAuthorityTest, LinkBeyondALinkCountThatMayBeOutdatedStays) {
   recover();
   EXPECT_EQ(find_inode("/c/link"), file);
   EXPECT_EQ(get_inode("/a/file").mode & ALLPERMS, 0640);
+}
+
+TEST_F(JournalAuthorityTest, JournaledLinkOfALostDirfragStaysIfTheLinkCountMayBeOutdated) {
+  journal_link_and_lose_dirfrag(directory_b, 0);
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(find_inode("/a/b/link"), file);
+  EXPECT_THAT(outcome.list_codes(file), Contains("location-uncertain"));
+}
+
+TEST_F(JournalAuthorityTest, JournaledLinkOfAFormerAuthorityIsRemovedIfTheLinkCountIsCurrent) {
+  journal_link_and_lose_dirfrag(directory_c, 1);
+  recover();
+  EXPECT_EQ(find_inode("/c/link"), 0);
+}
+
+TEST_F(JournalAuthorityTest, JournaledLinkStaysIfTheLinkCountIsFromAFormerAuthorityToo) {
+  journal_link_and_lose_dirfrag(directory_c, 1);
+  journal_copy_and_lose_dirfrag(0);
+  recover();
+  EXPECT_EQ(find_inode("/c/link"), file);
 }
 
 TEST_F(JournalAuthorityTest, FileIsRestrictedIfEitherOfTwoLinksWasRemoved) {
