@@ -10,8 +10,8 @@
 
 **Cost.** A lost hard link can close a moved file of root's. A dirfrag that was rolled back to before a rename and a `chown` makes the file root's.
 
-**Still open.** The file of the lost directory's own owner stays exempt, although others may read it. Clearing its group and other bits worked, but the counts of a half-published directory
-then closed two files in `LaterJobsMoveSupersedesThatOfAnEarlierJob`, so it was undone. It has an expected failure.
+**The lost directory's own owner** was exempt at first, although others may read their file. Clearing its group and other bits always was undone: the counts of a half-published directory
+then closed two files in `LaterJobsMoveSupersedesThatOfAnEarlierJob`. Now the file keeps its owner, and loses those bits only if users who cannot enter the lost directory can reach it.
 
 **Undecidable.** After a journal loss, a shared number still looks like a rename, and the file keeps its access.
 

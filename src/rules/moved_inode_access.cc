@@ -223,7 +223,12 @@ std::optional<SetAttributes> restrict_moved_mode(const Resolution& resolution,
   const bool has_grown =
       may_share_number && gains_data(resolution) && !settings.incomplete_journal_ranks.empty();
   const bool follows_backtrace = resolution.is_directory() || placement.parent == resolution.backtrace.parent;
-  if (!has_grown &&
+  // Its owner may read the lost file of their own directory, but its other readers need not.
+  const bool exposes_lost_file = absl::c_any_of(decisions, [&](const LinkDecision& decision) {
+    return is_undecided(decision) && decision.parent != 0 &&
+           is_exposed(decision.parent, placement.parent, resolution.summary->uid, false);
+  });
+  if (!has_grown && !exposes_lost_file &&
       (!follows_backtrace || !is_exposed(get_source_location(resolution).parent, placement.parent,
                                          resolution.summary->uid, !is_location_uncertain))) {
     return std::nullopt;

@@ -118,6 +118,10 @@ void SharedNumberCheck::emit_decisions() const {
     // An undecided file keeps the access that its dentry grants. See also rules/moved_inode_access.h.
     if (file.uid == 0 || !is_directory_owner(file.uid, directory_)) {
       emit_decision_(file.inode, make_decision(file, name, is_shared || may_gain_foreign_data(file)));
+    } else if (is_shared) {
+      LinkDecision decision = make_decision(file, name, false);
+      decision.parent = parent_;  // It makes restrict_moved_mode compare this directory with the file's.
+      emit_decision_(file.inode, decision);
     } else {
       emit_uncounted_decision(file, name);
     }
