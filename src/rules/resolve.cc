@@ -346,7 +346,7 @@ void resolve_directory_state(const InodeEvidence& evidence, const Settings& sett
         {Finding::kNameEncodingLost, "its entries have alternate names or are encrypted"});
   }
   resolve_fragments(evidence, resolution);
-  find_committed_versions(evidence, directory);
+  find_committed_versions(evidence, settings, directory);
   // They decide only whether the verdict is "No damage".
   if (settings.ranks.size() > 1 && settings.incomplete_journal_ranks.empty())
     find_unreplayed_versions(evidence, directory);

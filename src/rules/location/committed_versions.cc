@@ -30,13 +30,19 @@ bool has_damaged_version(const evidence::FragmentSummary::Fnode& stored,
 // Whether the rank of `range` has written the fnode of `stored` before the end of that range. Before a split
 // it raises the version by one, with no event and no other change. Another rank's change takes two versions.
 bool is_from_range(const evidence::FragmentSummary& stored, const evidence::JournalVersions& range,
-                   const InodeEvidence& evidence) {
+                   const InodeEvidence& evidence, const Settings& settings) {
   if (stored.fnode->version <= range.last) return true;
   const auto journaled = evidence.journal_fnodes.find(stored.frag);
   if (journaled == evidence.journal_fnodes.end()) return false;
-  // After an export, another rank may have split and merged the dirfrag.
-  return (absl::c_linear_search(evidence.retained_frags, stored.frag) &&
-          has_damaged_version(*stored.fnode, journaled->second)) ||
+  // After an export, another rank may have split and merged the dirfrag. If that rank's journal, which would
+  // repeat the unstored changes, may be lost, it must suffice that the dirfrag has an mtime and no later
+  // entry.
+  const bool may_have_lost_import = absl::c_any_of(settings.incomplete_journal_ranks,
+                                                   [&](cephfs::Rank rank) { return rank != range.rank; });
+  const bool is_comparable = absl::c_linear_search(evidence.retained_frags, stored.frag) ||
+                             (may_have_lost_import && stored.fnode->fragstat.mtime != cephfs::Time{} &&
+                              stored.max_entry_version < range.first);
+  return (is_comparable && has_damaged_version(*stored.fnode, journaled->second)) ||
          (stored.fnode->version == range.last + 1 &&
           journaled->second.fragstat.mtime == stored.fnode->fragstat.mtime);
 }
@@ -59,10 +65,11 @@ std::vector<evidence::JournalVersions> list_joined_ranges(const InodeEvidence& e
 
 }  // namespace
 
-void find_committed_versions(const InodeEvidence& evidence, DirectoryState& directory) {
+void find_committed_versions(const InodeEvidence& evidence, const Settings& settings,
+                             DirectoryState& directory) {
   for (const evidence::JournalVersions& range : list_joined_ranges(evidence)) {
     const evidence::FragmentSummary* stored = find_fragment(directory, range.frag);
-    if (stored == nullptr || !stored->fnode || !is_from_range(*stored, range, evidence)) continue;
+    if (stored == nullptr || !stored->fnode || !is_from_range(*stored, range, evidence, settings)) continue;
     if (range.first <= get_committed_version(directory, *stored))
       directory.committed_versions[range.frag] = range.first - 1;
   }

@@ -6,12 +6,14 @@
 #pragma once
 
 #include "evidence/inode_evidence.h"
+#include "evidence/settings.h"
 #include "rules/resolution.h"
 
 namespace nsrebuild::rules {
 
 // Sets directory.committed_versions. directory.fragments must be set.
-void find_committed_versions(const InodeEvidence& evidence, DirectoryState& directory);
+void find_committed_versions(const InodeEvidence& evidence, const Settings& settings,
+                             DirectoryState& directory);
 
 // Sets directory.unreplayed_versions. A rank's replay drops the changes of a dirfrag that it has exported
 // since. This gives the version up to which the stored dirfrag alone has such changes. directory.fragments
