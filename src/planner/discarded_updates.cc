@@ -2,7 +2,6 @@
 
 #include "planner/dirfrag_reader.h"
 #include "rules/discarded_updates.h"
-#include "scan/journal_diagnosis.h"
 
 namespace nsrebuild::planner {
 
@@ -17,14 +16,24 @@ void DiscardedUpdateRestrictor::restrict_access(const evidence::InodeEvidence& e
 }
 
 bool DiscardedUpdateRestrictor::may_have_discarded_entries(cephfs::Rank rank) {
-  if (!headerless_ranks_) {
-    headerless_ranks_.emplace();
+  const auto found = get_diagnoses().find(rank);
+  return found != get_diagnoses().end() && found->second.may_have_discarded_entries;
+}
+
+bool DiscardedUpdateRestrictor::has_reset_leftovers() {
+  return std::ranges::any_of(get_diagnoses(),
+                             [](const auto& entry) { return entry.second.has_reset_leftovers; });
+}
+
+const std::map<uint64_t, scan::JournalDiagnosis>& DiscardedUpdateRestrictor::get_diagnoses() {
+  if (!diagnoses_) {
+    diagnoses_.emplace();
     for (const auto cursor = context_.open_cursor(scan::kJournalDiagnosesDataset, {}); cursor->is_valid();
          cursor->advance()) {
-      if (cursor->get_record().may_have_discarded_entries) headerless_ranks_->insert(cursor->get_key());
+      (*diagnoses_)[cursor->get_key()] = cursor->get_record();
     }
   }
-  return headerless_ranks_->contains(rank);
+  return *diagnoses_;
 }
 
 }  // namespace nsrebuild::planner

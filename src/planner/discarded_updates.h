@@ -1,13 +1,14 @@
 // Applies rules/discarded_updates.h to the inodes whose journal has lost its header.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 
 #include "engine/task.h"
 #include "evidence/inode_evidence.h"
 #include "evidence/settings.h"
 #include "rules/resolution.h"
+#include "scan/journal_diagnosis.h"
 
 namespace nsrebuild::planner {
 
@@ -20,11 +21,15 @@ class DiscardedUpdateRestrictor {
   void restrict_access(const evidence::InodeEvidence& evidence, rules::Resolution& resolution);
 
   bool may_have_discarded_entries(cephfs::Rank rank);
+  // Whether a reset has discarded entries of any journal, however long ago.
+  bool has_reset_leftovers();
 
  private:
+  const std::map<uint64_t, scan::JournalDiagnosis>& get_diagnoses();
+
   engine::TaskContext& context_;
   const evidence::Settings& settings_;
-  std::optional<std::set<uint64_t>> headerless_ranks_;  // Read on first use.
+  std::optional<std::map<uint64_t, scan::JournalDiagnosis>> diagnoses_;  // By rank. Read on first use.
 };
 
 }  // namespace nsrebuild::planner

@@ -18,7 +18,9 @@ struct JournalDiagnosis {
   // The stream offsets of a torn last entry, if the journal has no other damage. The report omits them.
   std::optional<std::pair<uint64_t, uint64_t>> torn_range;
   std::optional<cephfs::Rank> foreign_rank;  // See LogReader::read_events.
-  NSREBUILD_FIELDS(may_have_discarded_entries, torn_range, foreign_rank)
+  bool has_reset_leftovers = false;          // See LogReader::has_reset_leftovers.
+  static constexpr size_t kRequiredFieldCount = 3;
+  NSREBUILD_FIELDS(may_have_discarded_entries, torn_range, foreign_rank, has_reset_leftovers)
 };
 // Key: the rank.
 constexpr Dataset<JournalDiagnosis> kJournalDiagnosesDataset{"journal_diagnoses"};

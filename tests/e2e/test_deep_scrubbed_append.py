@@ -5,15 +5,17 @@ import time
 import pytest
 
 from harness.findings import list_path_findings
-from harness.objects import format_object_name, read_object
+from harness.objects import format_object_name
 from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
+from test_snapshot_access import OWNER_UID
 
 
 def recover_appended_file(start_cluster, is_scrubbed):
-    """Returns the cluster, and the name of object 0 of /log. A journal reset has discarded its new size."""
+    """Returns the cluster. A journal reset has discarded the new size of /log."""
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
     with cluster.mount_client() as client:
         client.write_file("/log", b"one")
+        client.chown("/log", OWNER_UID, OWNER_UID)
         object_name = format_object_name(client.get_inode("/log"))
     cluster.flush_journals()
     time.sleep(2)  # The append must be in a later second than the stored ctime.
@@ -27,23 +29,22 @@ def recover_appended_file(start_cluster, is_scrubbed):
     if is_scrubbed:
         deep_scrub_object(cluster, cluster.data_pool, object_name)
     cluster.recover_filesystem()
-    return cluster, object_name
+    return cluster
 
 
 @pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
-def test_append_is_restored_or_reported_after_a_journal_reset(start_cluster, is_scrubbed):
-    cluster, object_name = recover_appended_file(start_cluster, is_scrubbed)
-    assert cluster.snapshot_tree()["/log"].content == (b"one" if is_scrubbed else b"onetwo")
-    if is_scrubbed:
-        pool = cluster.open_pool(cluster.data_pool)
-        detail = list_path_findings(cluster, "/log")["data-unreferenced"]["detail"]
-        assert detail == f"object {object_name} in pool {pool.get_pool_id()}, which ends at file offset 6"
-        assert read_object(pool, object_name) == b"onetwo"
+def test_append_is_restored_after_a_journal_reset(start_cluster, is_scrubbed):
+    """The scrubbed bytes may be an earlier inode's, so only root may read them."""
+    cluster = recover_appended_file(start_cluster, is_scrubbed)
+    entry = cluster.snapshot_tree()["/log"]
+    assert entry.content == b"onetwo"
+    assert (entry.uid, entry.mode) == ((0, 0o600) if is_scrubbed else (OWNER_UID, 0o644))
+    assert ("inode-reused" in list_path_findings(cluster, "/log")) == is_scrubbed
 
 
 @pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
 def test_appended_bytes_survive_the_next_append(start_cluster, is_scrubbed):
-    cluster, _ = recover_appended_file(start_cluster, is_scrubbed)
+    cluster = recover_appended_file(start_cluster, is_scrubbed)
     with cluster.mount_client() as client:
         client.write_file("/log", b"new", client.lstat("/log").st_size)
     contents = [entry.content for entry in cluster.snapshot_tree().values() if entry.content]

@@ -218,6 +218,11 @@ class InodeResolver {
       evidence.write_ceiling = rules::get_write_ceiling(corrector_.read_newest_inode(evidence));
       needed_stats = rules::list_needed_stats(evidence, settings_);
     }
+    if (needed_stats.empty() && rules::may_have_scrubbed_append(evidence, settings_) &&
+        discarded_updates_.has_reset_leftovers()) {
+      evidence.has_complete_journal = false;
+      needed_stats = rules::list_needed_stats(evidence, settings_);
+    }
     const auto read_stats = [&](std::span<evidence::DataObject> objects) {
       for (evidence::DataObject& object : objects) stats_.request_stat(evidence.inode, object);
       stats_.read_requested_stats();

@@ -30,10 +30,11 @@ struct DataEnd {
   std::vector<size_t> needed_stats;
   bool needs_all_stats = false;
   bool may_be_foreign = false;  // The data beyond the recorded size may be an append, or an earlier inode's.
+  bool has_scrubbed_append = false;  // See may_have_scrubbed_append.
 };
 
 bool may_have_lost_updates(const InodeEvidence& evidence, const Settings& settings) {
-  return !settings.incomplete_journal_ranks.empty() && !evidence.has_complete_journal.value_or(false);
+  return !evidence.has_complete_journal.value_or(settings.incomplete_journal_ranks.empty());
 }
 
 // Finds where the data of a regular file ends.
@@ -198,6 +199,9 @@ class DataEndFinder {
           has_larger_file_ || (is_size_final_ && truncate_sequence == summary_->truncate_sequence &&
                                !is_written_after_record(position, end.needed_stats));
       if (is_foreign) end.foreign_objects.push_back(position);
+      end.has_scrubbed_append |= is_foreign && !has_larger_file_ && object.stat->is_deep_scrubbed &&
+                                 !has_recorded_mtime(*object.stat) &&
+                                 position == find_overlong_backtrace_object();
       if (is_hidden || is_foreign) {
         offset = starts_beyond_size(object) ? 0 : summary_->size;
       } else if (may_have_lost_updates_ && truncate_sequence == summary_->truncate_sequence) {
@@ -469,6 +473,11 @@ bool needs_journal_authority(const InodeEvidence& evidence, const Settings& sett
   if (evidence.has_complete_journal.has_value() || settings.incomplete_journal_ranks.empty()) return false;
   return !find_regular_file_end(evidence, settings, false).foreign_objects.empty() ||
          find_regular_file_end(evidence, settings, true).may_be_foreign;
+}
+
+bool may_have_scrubbed_append(const InodeEvidence& evidence, const Settings& settings) {
+  return evidence.write_ceiling && !may_have_lost_updates(evidence, settings) &&
+         find_regular_file_end(evidence, settings, false).has_scrubbed_append;
 }
 
 bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings) {

@@ -22,6 +22,11 @@ std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& s
 // needs_write_ceiling apply.
 bool needs_journal_authority(const InodeEvidence& evidence, const Settings& settings);
 
+// Whether object 0 has bytes beyond the size and a later mtime, and only a scrub hides whether a client has
+// appended them. If a reset may have discarded that append, the caller sets evidence.has_complete_journal to
+// false. The conditions of needs_write_ceiling apply.
+bool may_have_scrubbed_append(const InodeEvidence& evidence, const Settings& settings);
+
 // Whether the size depends on evidence.write_ceiling, which is absent. list_needed_stats must have returned
 // nothing, and may return more once it is set.
 bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings);
