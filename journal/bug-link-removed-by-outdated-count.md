@@ -12,4 +12,4 @@ the file loses its group and other bits if such a link exposes it.
 
 **Cost.** A removed link can return in those cases, restricted and reported.
 
-**Tests.** The three cases of `journal_authority_test.cc` that start with `JournaledLink`. The crash image of that seed passes again.
+**Tests.** The three cases of `journal_authority_test.cc` that start with `JournaledLink`. The feature workload now accepts that restriction if the names exceed the surviving `nlink`.

@@ -21,7 +21,7 @@ def create_other_filesystem(cluster):
 
 @pytest.mark.parametrize("step", ["reset", "import", "control"])
 def test_journal_of_another_filesystem_is_not_replayed(start_cluster, step):
-    """`step` is the operator's answer to the refusal. The control imports only the filesystem's own journal."""
+    """`step` is the operator's answer to the refusal. The control imports only its own journal."""
     cluster = start_cluster(standbys=2)
     create_other_filesystem(cluster)
     with cluster.mount_client() as client:
