@@ -70,6 +70,7 @@ def interrupt_move_to_private_directory(start_cluster):
             client.make_directories(directory)
         client.mkdir("/private", 0o700)
         client.write_file("/project/table", b"data")
+        client.write_file("/project/keep")  # Rank 1 would export an empty /project to rank 0 within a second.
         cluster.pin_directory(client, "/project", 1)
     with cluster.mount_client() as client:
         client.mkdir("/project/.snap/nightly", 0o755)
