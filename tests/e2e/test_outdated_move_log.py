@@ -102,7 +102,8 @@ def test_purged_file_does_not_return_in_lost_and_found(cluster):
                 client.remove_tree("/lost+found")
         except OSError as error:
             # Ceph 18 lists lost+found, whose statistics still count the file that replay has made a stray.
-            assert error.errno == errno.ENOTEMPTY and get_ceph_major_version() == 18
+            # A client of Ceph 16 rarely finds lost+found, and then not the entry that it lists there.
+            assert error.errno == (errno.ENOTEMPTY if get_ceph_major_version() == 18 else errno.ENOENT)
     cluster.wait_until_purged()
     cluster.fail_flushed_filesystem()
 
