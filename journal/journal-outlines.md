@@ -38,7 +38,9 @@ Real Ceph 16.2.15 on one loaded machine, with 4 threads: 960,000 files and four 
 | Records of the journals | 533,939 | 533,939 |
 | Stages in a row in the search for clients | 5 | 2 |
 
-The audit logs were equal. The cost is one more read of each long journal, which a single thread pays in full.
+The audit logs were equal, also with the shortcuts disabled. The cost is one more read and decoding of each long journal. So a process with about as few threads as there are journals gains nothing:
+in a second pair of runs, the stages after `scan` took 2.0 s instead of 1.4. With 32 threads on a journal of 1 GB, the peak memory rose from 524 to about 750 MiB, of a limit of 1,024.
+It was 936 MiB while the parser copied whole objects.
 
 On 64 one-core hosts with four journals of 110 MB, one run each, with other changes to the scan in the second. Both gave the same tree.
 
