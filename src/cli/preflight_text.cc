@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/text.h"
 #include "cli/units.h"
 
@@ -106,7 +108,9 @@ std::string format_check_rows(const admin::Preflight& preflight) {
 }
 
 std::string format_preflight(const admin::Preflight& preflight, uint32_t thread_count) {
-  return format_check_rows(preflight) + format_time_rows(preflight, thread_count);
+  return format_check_rows(preflight) +
+         format_time_rows(preflight,
+                          std::min(thread_count, std::max(1U, std::thread::hardware_concurrency())));
 }
 
 }  // namespace nsrebuild::cli

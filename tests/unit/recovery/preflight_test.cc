@@ -43,5 +43,38 @@ TEST(PreflightTimeTest, IsBoundByTheBusiestOsdOrByTheThreads) {
   EXPECT_NEAR(preflight.estimate_seconds(1), 400, 10);
 }
 
+// The benchmarks' filesystem has a dirfrag and 16 files for every 20 objects. Every OSD's devices are read.
+double estimate_benchmark(uint64_t object_count, int32_t host_count, int32_t osd_count, int32_t replica_count,
+                          uint64_t core_count) {
+  admin::Preflight preflight{
+      .pools = {{.pool = {.size = replica_count},
+                 .is_metadata_pool = true,
+                 .object_count = object_count / 20,
+                 .inode_count = object_count / 20},
+                {.object_count = object_count / 20 * 19, .inode_count = object_count / 20 * 16}}};
+  admin::ScanSetup setup;
+  const uint32_t pg_count = 16 * std::bit_ceil<uint32_t>(osd_count);
+  for (uint32_t index = 0; index < pg_count; ++index) {
+    const auto osd = static_cast<int32_t>(index % osd_count);
+    setup.device_osds.insert(osd);
+    for (admin::PoolReport& pool : preflight.pools) {
+      pool.placements.push_back({.range = store::compute_pg_range(index, pg_count),
+                                 .primary_osd = osd,
+                                 .host = fmt::format("host{}", osd % host_count)});
+    }
+  }
+  return preflight.estimate_seconds(core_count, setup);
+}
+
+// The expected times were measured on real Ceph: see journal/preflight-and-progress.md.
+TEST(PreflightTimeTest, IsWithinAFactorOfTwoOfTheBenchmarks) {
+  for (const auto& [estimate, measured_seconds] : {std::pair{estimate_benchmark(2'000'000, 1, 8, 1, 32), 4.7},
+                                                   {estimate_benchmark(25'800'000, 64, 64, 2, 64), 78}}) {
+    EXPECT_THAT(estimate,
+                ::testing::AllOf(::testing::Gt(measured_seconds / 2), ::testing::Lt(2 * measured_seconds)));
+    fmt::print("estimated {:.1f} s, measured {} s\n", estimate, measured_seconds);
+  }
+}
+
 }  // namespace
 }  // namespace nsrebuild::testing
