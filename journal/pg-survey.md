@@ -37,6 +37,8 @@ A stage `survey_pgs` asks each host's own OSDs, if the filesystem has 256 PGs an
 That leaves four stages on the critical path. **Wrong guess:** that the preflight could always leave the scrub errors to the job. With the tasks forced on, `test_forgotten_scrub_error.py` showed that
 `--restart` then replaced a job before it was refused. So the preflight still asks every PG itself if the latest job is unfinished.
 
+A stage stays in the job's log, and the driver starts again for as long as a PG has unfound objects. So after a survey that has met some, only the monitors are asked until they are resolved.
+
 ## Which PGs have peered
 
 An OSD has one `up_thru` for all of its PGs. On 64 hosts, the loss of one host made 1,056 of 2,048 PGs count as changed, although about 64 had a copy there.

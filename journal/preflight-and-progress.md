@@ -56,7 +56,7 @@ all stalled tasks, and the log treats reasons that differ only in digits as the 
 ## The speeds and the runs of the estimate
 
 Object counts are extrapolated from about 1,000 listed objects per pool. The scan takes as long as the busiest OSD or as the threads, whichever is longer.
-The rest grows with the objects per thread. It assumes damage like that of the [benchmarks](../docs/performance.md), and journals of ordinary size.
+The rest has [unit costs](#the-repairs-and-the-barriers).
 
 | Speed | `preflight` | The start of a job |
 |---|---|---|
@@ -64,7 +64,7 @@ The rest grows with the objects per thread. It assumes damage like that of the [
 | An OSD's devices | 25,000 dirfrags or 300,000 data objects per second, times the CPU's speed; on `hdd` at most 7,000 or 150,000 | The same |
 | The CPU, as a factor | Measured on this host, in half a second, and assumed for the agents | 1 |
 
-These are all runs that were made, on real Ceph 16.2.15, with 4 OSDs on tmpfs and no agent, on a 32-core host with a load average of 95 to 180. The estimate was not checked on many hosts or on hard drives.
+These runs of 0.4.0 were on real Ceph 16.2.15, with 4 OSDs on tmpfs and no agent, on a 32-core host with a load average of 95 to 180.
 
 | Data objects | Scan path | `preflight` took | Estimate | `recover` took |
 |---|---|---|---|---|
@@ -72,3 +72,27 @@ These are all runs that were made, on real Ceph 16.2.15, with 4 OSDs on tmpfs an
 | 200,000 | librados | 3.5 s | 10.7 s | 16.7 s |
 | 2 million | Devices | 3.1 s | 17.8 and 26.3 s | 17.1 and 17.6 s |
 | 2 million | librados | 3.1 s | 62.5 and 48.6 s | 92.8 and 53.1 s |
+
+## The repairs and the barriers
+
+That formula had only the scan and the planner's CPU time. It said 6 s for 332 s on 496 hosts, and 8 s for 148 s on 64. The preflight cannot know the damage, so it prints what it assumes.
+
+| Term | Value | Source |
+|---|---|---|
+| Changed objects | One for 40 inodes, at most 15 million | 4.5 million for 170 million in the [stand-in](thousand-hosts.md), and the projection's high case |
+| Each object, on one core | 12 µs on one host, and 24 µs on several | The phases from `scan` to `connect` on 64 one-core hosts |
+| A changed object's read | 0.17 ms on one host, and 0.5 ms on several | The [limit's](rehearsal.md#the-limit) unit costs; the median of those 64 hosts |
+| The write of each copy | 0.19 ms and 1.25 ms, on 1 to 4 cores for each OSD | The same |
+| A changed object on hard drives | 18 seeks | Assumed |
+| The slowest host | A tenth more for each doubling of the hosts | The last host took about 1.5 times the median on 64, and twice on 496 |
+| 45 barriers | 35 ms times the square root of the hosts | About 0.3 s on 64 hosts, and 0.8 s on 496 |
+| The longest journal, beside the scan | 60 MB/s | 75 MB/s of busy time on 496 hosts. Only the command `preflight` reads the headers |
+
+The costs for several hosts come from virtual machines whose OSD, agent and tunnel share a core, so they probably overstate a real server's. They were taken from the runs of 148 s and 332 s, and the 4.7 s of one host were known.
+
+| Real Ceph 16 | The model, at a CPU speed of 1 | `recover` took |
+|---|---|---|
+| 2 million objects, one host with 32 cores (0.4.0) | 4.5 s | 4.7 s |
+| 25.8 million, 64 one-core hosts (c5a5dab5) | 74 s | 78 s |
+
+Test: `PreflightTimeTest`.

@@ -15,6 +15,11 @@ namespace nsrebuild::recovery {
 
 scan::PoolStates query_pool_states(const job::Backend& backend, const evidence::Settings& settings);
 
+// admin::make_pg_surveyor, but it throws StoreError while the unfound objects that an earlier survey has met
+// remain. The driver starts again until then, and each survey by tasks would stay in the job's log.
+scan::PgSurveyor start_surveys(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                               const char* progress_label);
+
 // The counters of the PGs before the scan, or at the last comparison since.
 FilesystemCounters read_scan_counters(engine::Coordinator& coordinator);
 

@@ -31,6 +31,11 @@ class SurveyedCluster : public lab::MemoryCluster {
     return {};
   }
 
+  store::MissingObjects query_missing_objects(store::PoolId pool) override {
+    if (pool == 1 && remaining_unfound_count-- > 0) return {.unfound_pgs = {3}};
+    return {};
+  }
+
   void set_pg_count(uint32_t pg_count) {
     update_state([&](lab::MemoryClusterState& state) {
       state.osd_hosts = {"host0", "host1", "host2", "host3"};
@@ -39,6 +44,7 @@ class SurveyedCluster : public lab::MemoryCluster {
   }
 
   std::atomic<int> whole_pool_query_count = 0;
+  std::atomic<int> remaining_unfound_count = 0;  // Queries that still report an unfound object.
   std::atomic<bool> has_scrub_error = false;
 };
 
@@ -102,6 +108,18 @@ TEST_F(PgSurveyTest, LaterScrubErrorIsRefusedBeforeTheFirstWrite) {
   expect_error(ExitCode::kRefused, "inconsistent PGs (1.3)",
                [&] { run_request(job, RequestKind::kRecover); });
   EXPECT_TRUE(is_unchanged());
+}
+
+TEST_F(PgSurveyTest, WaitForUnfoundObjectsAddsOnlyOneSurvey) {
+  const job::RecoveryJob job = start_surveyed_job();
+  surveyed_cluster_.remaining_unfound_count = 3;
+  run_request(job, RequestKind::kPlan);
+  // For scrub errors, with the unfound object, before the scan, for the count of objects and before the seal.
+  EXPECT_THAT(list_task_counts(job, "survey_pgs"), ::testing::SizeIs(::testing::Le(5)));
+  const size_t planned_count = list_task_counts(job, "survey_pgs").size();
+  surveyed_cluster_.remaining_unfound_count = 3;
+  run_request(job, RequestKind::kCheck);
+  EXPECT_EQ(list_task_counts(job, "survey_pgs").size(), planned_count + 2);
 }
 
 // The manifests of the lower half of a PG that has split have a key in its upper half.
