@@ -5,6 +5,7 @@
 #include "backup/tasks.h"
 #include "evidence/system_evidence.h"
 #include "scan/diverged_journal.h"
+#include "scan/journal_diagnosis.h"
 #include "scan/scan.h"
 #include "scan/system_scan.h"
 
@@ -50,7 +51,8 @@ void JournalPasses::read_journals() {
   for (uint32_t index = 0; index < kMaxPassCount; ++index) {
     engine::StageSpec stage = make_repeated_stage(kScanJournalsStage, scan_count_++);
     stage.parameters = serialize(settings_);
-    stage.side_inputs = {scan::kSystemObjectsDataset, scan::kDivergedEntriesDataset};
+    stage.side_inputs = {scan::kSystemObjectsDataset, scan::kDivergedEntriesDataset,
+                         scan::kRevertedJournalsDataset};
     stage.tasks = scan::make_system_tasks(settings_, {}, {});
     runner_.run_stage(stage);
     const ExpirePositions earlier_positions = std::exchange(positions, list_objects());

@@ -17,6 +17,7 @@
 #include "recovery/inherited/uncertain_entries.h"
 #include "recovery/inherited/unfinished_moves.h"
 #include "scan/diverged_journal.h"
+#include "scan/journal_diagnosis.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -145,7 +146,8 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
 }
 
 std::vector<std::string> list_writer_datasets() {
-  return engine::DatasetNames{scan::kDivergedEntriesDataset, planner::kObjectWritersDataset};
+  return engine::DatasetNames{scan::kDivergedEntriesDataset, scan::kRevertedJournalsDataset,
+                              planner::kObjectWritersDataset};
 }
 
 // The stage also runs without a predecessor, because `cleanup` may delete one before the job is resumed.

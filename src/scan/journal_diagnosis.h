@@ -25,4 +25,7 @@ struct JournalDiagnosis {
 // Key: the rank.
 constexpr Dataset<JournalDiagnosis> kJournalDiagnosesDataset{"journal_diagnoses"};
 
+// Key: the rank. A result of LogReader::find_reverted_end, which a job stores for its successors.
+constexpr Dataset<uint64_t> kRevertedJournalsDataset{"reverted_journals"};
+
 }  // namespace nsrebuild::scan

@@ -18,8 +18,8 @@ std::vector<engine::TaskSpec> make_system_tasks(const evidence::Settings& settin
                                                 const rules::PoolGaps& gaps,
                                                 const std::set<cephfs::InodeNumber>& outlined_inodes = {});
 
-// The stage's parameters are the serialized evidence::Settings. It reads kSystemObjectsDataset and
-// kDivergedEntriesDataset.
+// The stage's parameters are the serialized evidence::Settings. It reads kSystemObjectsDataset,
+// kDivergedEntriesDataset and kRevertedJournalsDataset.
 void run_system_task(engine::TaskContext& context);
 
 }  // namespace nsrebuild::scan

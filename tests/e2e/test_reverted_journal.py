@@ -53,7 +53,8 @@ def test_client_of_a_reverted_journal_overwrites_nothing(start_cluster, history)
     assert_client_overwrites_nothing(cluster, old_client, descriptor)
 
 
-def test_reverted_journal_is_reported_after_undo(start_cluster):
+@pytest.mark.parametrize("has_cleanup", [False, True], ids=["undo", "cleanup"])
+def test_reverted_journal_is_reported_after_undo(start_cluster, has_cleanup):
     """The revert discards a chmod. The first job is the control."""
     cluster, pg_id = start_replicated_cluster(start_cluster)
     with cluster.mount_client() as client:
@@ -69,6 +70,8 @@ def test_reverted_journal_is_reported_after_undo(start_cluster):
     cluster.recover_filesystem("--keep-offline")
     assert "journal-damaged" in list_finding_codes(cluster)
     cluster.run_nsrebuild("undo")
+    if has_cleanup:
+        cluster.run_nsrebuild("cleanup", "--discard-audit-log")
 
     cluster.recover_filesystem()
 
