@@ -21,4 +21,4 @@ The message names the steps: reset that journal, import the right export if ther
 
 **Cost.** Two comparisons for each journaled inode.
 
-**Tests.** `test_journal_of_other_filesystem.py` follows both of the message's steps. `foreign_journal_test.cc` has each sign by itself, which must not refuse.
+**Tests.** `test_journal_of_other_filesystem.py` follows both of the message's steps. `other_filesystem_journal_test.cc` has each sign by itself, which must not refuse.

@@ -1,45 +1,31 @@
-// A journal is refused only if both its pools and its birth times contradict the filesystem.
+// A journal has a log segment that starts with the subtree map of another rank.
 #include "journal_history_fixture.h"
 
 namespace nsrebuild::testing {
 namespace {
 
-constexpr int64_t kOtherPool = 99;
+using ForeignJournalTest = JournalHistoryTest;
 
-class ForeignJournalTest : public JournalHistoryTest {
- protected:
-  // Journals a copy of /a/file with a layout in `pool`.
-  void journal_file(int64_t pool, bool has_other_btime) {
-    cephfs::FullBit bit = make_full_bit(directory_a, "file", "file", 500);
-    bit.store.inode.layout.pool = pool;
-    if (has_other_btime) ++bit.store.inode.btime.seconds;
-    journal_change(directory_a, 500).full_bits = {bit};
-  }
-};
-
-TEST_F(ForeignJournalTest, OtherPoolAndOtherBtimeAreRefused) {
-  journal_file(kOtherPool, true);
-  EXPECT_THAT([&] { recover_ranks(); },
-              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("is that of another filesystem")));
+TEST_F(ForeignJournalTest, EntriesCountAsLostUntilTheRanksOwnSubtreeMap) {
+  journals[0].push_back(cephfs::make_initial_event(1));
+  journal_creation(directory_c, "foreign", 500);
+  journals[0].push_back(cephfs::make_initial_event(0));
+  const InodeNumber own = journal_creation(directory_b, "own", 500);
+  recover_ranks();
+  EXPECT_FALSE(tree.contains("/c/foreign"));
+  EXPECT_EQ(find_inode("/a/b/own"), own);
+  EXPECT_THAT(
+      outcome.get_record(0, Finding::kJournalDamaged).detail,
+      ::testing::StartsWith("rank 0: 2 entries salvaged, entries of rank 1 ignored, bytes 0x400000-"));
 }
 
-TEST_F(ForeignJournalTest, RemovedPoolIsAccepted) {
-  journal_file(kOtherPool, false);
+// The first subtree map of a new rank is empty.
+TEST_F(ForeignJournalTest, SubtreeMapWithoutAnMdsdirIsTheRanksOwn) {
+  journals[0].push_back({cephfs::SubtreeMapEvent{}});
+  const InodeNumber own = journal_creation(directory_b, "own", 500);
   recover_ranks();
-  EXPECT_EQ(find_inode("/a/file"), file);
-}
-
-TEST_F(ForeignJournalTest, ChangedBtimeIsAccepted) {
-  journal_file(kDataPool, true);
-  recover_ranks();
-  EXPECT_EQ(find_inode("/a/file"), file);
-}
-
-TEST_F(ForeignJournalTest, BothAreAcceptedIfAnotherFileIsInADataPool) {
-  journal_file(kOtherPool, true);
-  const InodeNumber created = journal_creation(directory_c, "new", 500);
-  recover_ranks();
-  EXPECT_EQ(find_inode("/c/new"), created);
+  EXPECT_EQ(find_inode("/a/b/own"), own);
+  EXPECT_FALSE(outcome.list_codes(0).contains("journal-damaged"));
 }
 
 }  // namespace
