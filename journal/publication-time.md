@@ -17,19 +17,26 @@ and they stay. Only the number of writes and the depth of the queue matter. The 
 ## The changes
 
 Simulated figures are single runs of `simulate-hosts --hosts 124 --objects 50000000 --scale 64 --pgs-per-osd 16 --slow-host-share 0.02`. Its slowest host bounds every write stage.
-It has always had one batch per task, and only one band of commits.
+Its scaled batches are short, so it has always had one per task, and cannot judge the rules for long ones.
 
 | Change | Gain by itself |
 |---|---|
-| Writes have a window per acting set: an equal share of the primary's, and at least 8 | Simulated, with 4 threads and unshared windows: the write stages take 60.7, 59.9, 59.0 and 57.5 s with a minimum of 2, 4, 8 and 32, whose median latency is 0.7 s. On 64 real hosts, no limit at all gave 31.0 s instead of 34.6 |
+| A long batch writes to three acting sets of an OSD at a time, each with a third of its window and at least 16 | Not measured by itself. On 64 real hosts, no limit at all gave 31.0 s of writes instead of 34.6 |
 | No copy of an attempt that waits for loaded OSDs within 60 s | Simulated, with 4 threads: 9,500 remote operations in the two passes instead of 51,000 |
 | One task per host, which is one batch with one registration | Counted for 5,700 changes: 3 round trips to other hosts in the first pass and 5 in the second, instead of 12 times up to 9 in each |
 | The first write to a dirfrag that loses and gains an inode needs no read | Counted: one read of two, for 4% of the objects |
-| The statistics run beside the commits and the check of the peered PGs, and their input is merged beside the passes | The 4.8 s between the stages on 64 hosts |
-| An offline repair records the versions that its writes returned | Simulated: 0.3 s instead of 6.6, and 600 operations instead of 1.15 million |
+| The statistics run beside the commits and the check of the peered PGs, and their input is merged beside the passes | On 64 real hosts: 4.8 s between the write stages became 0 |
+| An offline repair records the versions that its writes returned | On 64 real hosts: 0.4 s instead of 2.3. Simulated: 600 operations instead of 1.15 million |
 | The first pass writes every change that inserts no primary dentry | Nothing without a fault. Simulated: it has 57% of the two passes' operations instead of 32% |
+| The manager's restart shares a Paxos round with the release of the ranks | At most one round of 1 s, by reading |
 
-Together, with 2 threads, the time from the seal to the end of the repair fell from 79.7 to 65.8 s (simulated).
+Together, with 2 threads and the second rejected window below, the time from the seal to the end of the repair fell from 79.7 to 65.8 s (simulated).
+
+## What stands in the way
+
+The writes themselves. In one run on 64 real hosts, the median host needed 21 s for the three stages, and the last 35 s. The same host was last in each, and its OSD used 1.6 times the CPU time of the others.
+
+Four ranks take 4.0 s from `up:replay` to `up:active` with Ceph's default Paxos timers, measured on one host: a round of 1 s for each state.
 
 ## Long batches
 
@@ -37,11 +44,12 @@ A batch of 5,700 writes takes 10 to 20 s, and has no checkpoint. So a host with 
 
 - The writer repeats its precondition every 4 s, and stops submitting if that fails. It waits for the writes in flight, so an interrupted agent leaves no registration that would get it blocklisted.
 - A write without a reply for 20 s is submitted once more. With a heartbeat grace of 30 s, the operations' timeout ended just before the dead OSD was marked down. In the simulation, every host with a replica
-  on it then failed its task, and other hosts repeated all of its writes: 140,000 remote operations, and 52 s for the first pass.
+  on it then failed its task, and other hosts repeated all of its writes: 140,000 remote operations, and 52 s for the first pass. On real Ceph with an OSD paused for 36 s,
+  two long batches now ended without an error, and a batch of 451 writes timed out.
 
 ## A dead OSD
 
-Writes to its PGs no longer fill the window of their primary, so the first pass goes on in all other PGs. The second pass and the statistics still wait until the OSD is marked down. So does a task whose
+In a long batch, an acting set without a reply for 1 s is replaced by the next, so the first pass goes on in all other PGs. The second pass and the statistics still wait until the OSD is marked down. So does a task whose
 registration, control object or input is on that OSD, and the second write of a created object. `test_publication_with_paused_osd.py` has a test of each half.
 
 ## Rejected
@@ -50,6 +58,8 @@ registration, control object or input is on that OSD, and the second write of a 
 |---|---|
 | The statistics in the first pass | A mount reads a directory that has only statistics as it is stored, so it would show a child's repaired counts with the child's old entries. A rollback of the unswitched directories omits them too. With one slow host it saves only a barrier |
 | The whole window for each acting set | Built. Writes without a reply for 1 s do not count towards the total, so a whole task was in flight: a median latency of 1.8 s, and 10 s for the slowest 1% (simulated) |
+| A share of the window for every acting set, and at least 8 | Built. With unshared windows, a minimum of 2, 4, 8 and 32 gave 60.7, 59.9, 59.0 and 57.5 s (simulated). On 64 real hosts, the kernel and tunnel then used 0.82 times the OSD's CPU time, against 0.58 to 0.66 in three runs that wrote the PGs in turn. The writes took 35.3 s, against 26.0, 31.0 and 34.6. The likely cause is that each message to one of 32 replicas gets a TCP acknowledgement of its own |
+| Such windows for every write | They would raise the least load on hard drives from 2 writes per thread to 16 or more. So only batches of over 512 writes have them |
 | A middle pass for dirfrags that lose and gain an inode | It saves 3% of the writes, and adds a barrier |
 | More in the first pass of `undo` | An interrupted undo of an earlier release has commits of both passes. The publication's first pass has a new name for that reason |
 | Routing and the move log before the seal | At most 3 s. The seal would cover their merges, whose damage then ends the job, and a job without a plan could have a move log |

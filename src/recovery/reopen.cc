@@ -125,7 +125,10 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
   publish::release_mds_interlock(writer);
   RankRegistration registration(coordinator, job);
   registration.limit_max_mds();
-  const bool is_manager_restarting = admin::restart_outdated_manager(job);
+  bool is_manager_restarting = false;
+  // Its command shares a Paxos round with those of release_ranks.
+  const auto manager_restart = coordinator.start_branch(
+      [&](engine::Coordinator&) { is_manager_restarting = admin::restart_outdated_manager(job); });
   int release_count = 0;
   for (bool has_deleted_datasets = false;;) {
     const store::FilesystemInfo filesystem = require_preconditions(
@@ -144,6 +147,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
   }
   registration.register_ranks();
   make_root_rank_writable(coordinator, job);
+  manager_restart->join();
   if (is_manager_restarting) admin::wait_for_manager(coordinator, job);
   finish_state_pointer(job, control);
   record_finished_repair(coordinator);

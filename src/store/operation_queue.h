@@ -1,9 +1,8 @@
 // Reads and writes that complete out of order, each with its own result and timeout.
 //
 // A queue keeps at most kMaxInFlightCount operations in flight, and at most the window of each OSD at that
-// OSD. Writes divide that window by their replicas. An operation without a reply for kStallDuration
-// counts against its window only. So a slow or dead OSD delays no request for a PG that it does not hold.
-// journal/store-windows.md has the measurements.
+// OSD. An operation without a reply for kStallDuration counts against the window of its OSD only. So a slow
+// or dead OSD delays no request for another. journal/store-windows.md has the measurements.
 #pragma once
 
 #include <chrono>
@@ -65,10 +64,11 @@ class OperationQueue {
 
   // ObjectStore's methods of the same names, for a queue without pending operations.
   std::vector<ReadResult> read_batch(std::span<const ReadRequest> requests);
-  // `may_continue` is for a long batch of guarded writes. It is called before a write is submitted more than
-  // kContinuationInterval after the start or its last call. If it returns false, the remaining writes are not
-  // submitted, and so not applied. A write of such a batch that has no reply for long is submitted once more,
-  // because its timeout would discard all results. Its guard may then fail although it has been applied.
+  // `may_continue` is for a long batch of guarded writes, which a dead replica delays only in its own PGs. It
+  // is called before a write is submitted more than kContinuationInterval after the start or its last call.
+  // If it returns false, the remaining writes are not submitted, and so not applied. A write of such a batch
+  // that has no reply for long is submitted once more, because its timeout would discard all results. Its
+  // guard may then fail although it has been applied.
   std::vector<WriteResult> write_batch(std::span<const WriteRequest> requests,
                                        const std::function<bool()>& may_continue = {});
   void charge_operations(uint64_t count);

@@ -77,15 +77,15 @@ def test_repairs_in_healthy_pgs_are_written_while_an_osd_is_paused(start_cluster
 
 
 def test_first_pass_writes_the_backtraces_in_healthy_pgs_while_an_osd_is_paused(start_cluster, monkeypatch):
-    """Each OSD has a host, and so one task, which has PGs with and without the paused OSD."""
+    """Each OSD has a host, and so one task, whose long batch has PGs with and without the paused OSD."""
     cluster = start_cluster(
         osds=OSD_COUNT, replicas=OSD_COUNT - 1, pgs=32, conf={"crush_location": "root=default host=host$id"}
     )
     cluster.run_monitor_command("osd set", key="nodown")
     cluster.run_monitor_command("osd pool create", pool=STATE_POOL, pg_num=1)
     (paused_osd,) = set(range(OSD_COUNT)) - set(get_acting_osds(cluster, STATE_POOL, "any"))
-    cluster.run_lab("generate", "--objects", 2 * OBJECT_COUNT)
-    cluster.run_lab("damage", "--renames", 4000)
+    cluster.run_lab("generate", "--objects", 3 * OBJECT_COUNT)
+    cluster.run_lab("damage", "--renames", 7000)
     healthy_objects = [
         key
         for key in read_object_versions(cluster, cluster.data_pool).keys() & list_repaired_objects(cluster)
@@ -96,7 +96,7 @@ def test_first_pass_writes_the_backtraces_in_healthy_pgs_while_an_osd_is_paused(
     def count_unwritten_objects():
         return len(read_versions(cluster, healthy_objects).items() & old_versions.items())
 
-    monkeypatch.setattr(faults, "WORKER_OPTIONS", ("--threads", 8))  # Each task blocks a thread.
+    monkeypatch.setattr(faults, "WORKER_OPTIONS", ("--threads", 4))  # Each task blocks a thread.
     # The names of the session maps and journal pointers, which precede the first pass, do not match.
     log_line = f"{faults.WRITE_LOG_LINE}, starting with 1"
     command = faults.start_until_logged(cluster, log_line, "recover", *REPAIR_OPTIONS)
