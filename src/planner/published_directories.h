@@ -2,6 +2,8 @@
 // ones.
 #pragma once
 
+#include <type_traits>
+
 #include "base/dataset.h"
 
 namespace nsrebuild::planner {
@@ -9,7 +11,8 @@ namespace nsrebuild::planner {
 struct PublishedDirectory {
   // Sorted. The job has not seen the last journaled change of these names, and has left their dentries alone.
   std::vector<std::string> undecided_names;
-  static constexpr size_t kRequiredFieldCount = 0;
+  // GCC 14 rejects the comparison of an index with a plain constant 0.
+  static constexpr std::integral_constant<size_t, 0> kRequiredFieldCount{};
   NSREBUILD_FIELDS(undecided_names)
 };
 // Key: evidence::get_inode_key(inode). A key may be repeated.
