@@ -52,12 +52,15 @@ On 64 one-core hosts with four journals of 110 MB, one run each, with other chan
 | `scan_metablobs` | | 1.1 |
 | From the end of `scan` to the last evidence | 6.8 | 3.2, as the merges beside it |
 
-The pass in order costs 2 µs of CPU time per entry here, against 7 µs for the other two stages together. At 840,000 entries, on a core that also merges, it should again be the longer branch, by about 3 s.
-Nothing copies it any more, so the scheduler now gives the tasks of a small stage to the hosts that have been fastest. That was only simulated.
+On 496 such hosts, with the journals of 900 MB, in one run: the search for clients took 2.9 s instead of 12.6, `scan_journals` 5.0 s instead of 24.4, and `scan_metablobs` 0.7 s.
+The outlines ended 5.7 s before the scan, and the last batch 0.9 s after the merges and `scan_ancestors`. That run also had other changes.
+
+The pass in order costs 2 µs of CPU time per entry on the loaded machine, against 7 µs for the other two stages together.
+Nothing copies it any more, so the scheduler now gives the tasks of a small stage to the hosts that have been fastest. That change was not measured by itself.
 
 ## Not built
 
-- **The pass in order beside the scan.** It would need the scan's list of objects in advance, and a way to discard a stage. It could gain those 3 s.
+- **The pass in order beside the scan.** It would need the scan's list of objects in advance, and a way to discard a stage. It could gain those 0.9 s.
 - **The search for clients beside the scan.** A client that only a journal names could then write during the scan, and stop the job.
 - **Shorter barriers.** A stage with next to no work takes 0.1 s on those 64 hosts: one notification each way, and one write of the outputs. Before the seal, the log is written in the background.
 
