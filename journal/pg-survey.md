@@ -58,4 +58,12 @@ Each host's runs have manifests from all over the key space, so the engine merge
 | One run for each PG | Rejected: the coordinator's memory grows with the runs |
 | **Each host filters the runs that it has written** | Chosen, if at most half of the PGs have changed. The reads are local, and only the former primaries' hosts have output |
 
+## The result
+
+On 496 real hosts (900e339f, one run), the four surveys on the critical path took 0.6, 1.1, 0.7 and 0.3 s, and the two beside other stages 2.4 and 2.0 s. No PG was compared.
+Of 135 s, 14.5 s were outside any stage, and 9.1 s of those before the first one.
+
+That start was not traced there. On a local cluster it makes about 100 serial round trips. On a generated map of 496 hosts, `osdmaptool` takes 0.7 s of CPU for a pool of 8,000 PGs, and it maps all three
+pools again once the state pool is created or tagged. Keeping the mappings while no OSD's `up_thru` changes was not built: a new primary would then show only after it has begun to peer.
+
 **Tests.** `test_pg_survey.py` and `pg_survey_test.cc`.

@@ -94,5 +94,8 @@ The costs for several hosts come from virtual machines whose OSD, agent and tunn
 |---|---|---|
 | 2 million objects, one host with 32 cores (0.4.0) | 4.5 s | 4.7 s |
 | 25.8 million, 64 one-core hosts (c5a5dab5) | 74 s | 78 s |
+| 200 million, 496 one-core hosts (900e339f), measured after the constants were set | 108 s | 135 s |
+
+The start of that last job printed 76 s, because it counted each host's two threads as cores. It now counts the cores.
 
 Test: `PreflightTimeTest`.

@@ -68,8 +68,10 @@ double estimate_benchmark(uint64_t object_count, int32_t host_count, int32_t osd
 
 // The expected times were measured on real Ceph: see journal/preflight-and-progress.md.
 TEST(PreflightTimeTest, IsWithinAFactorOfTwoOfTheBenchmarks) {
-  for (const auto& [estimate, measured_seconds] : {std::pair{estimate_benchmark(2'000'000, 1, 8, 1, 32), 4.7},
-                                                   {estimate_benchmark(25'800'000, 64, 64, 2, 64), 78}}) {
+  for (const auto& [estimate, measured_seconds] :
+       {std::pair{estimate_benchmark(2'000'000, 1, 8, 1, 32), 4.7},
+        {estimate_benchmark(25'800'000, 64, 64, 2, 64), 78},
+        {estimate_benchmark(200'000'000, 496, 496, 2, 496), 135.4}}) {
     EXPECT_THAT(estimate,
                 ::testing::AllOf(::testing::Gt(measured_seconds / 2), ::testing::Lt(2 * measured_seconds)));
     fmt::print("estimated {:.1f} s, measured {} s\n", estimate, measured_seconds);
