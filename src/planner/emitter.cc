@@ -62,9 +62,8 @@ void Emitter::emit_verified_candidate(rules::Candidate candidate) {
 }
 
 void Emitter::emit_row(InodeNumber inode, const DirectoryRow& row) {
-  emit_record(kDirectoryRowsDataset, inode, row);
-  if (row.revision != DirectoryRow::kResolved && parameters_.min_upper_subtree_size != 0)
-    emit_record(kRevisedRowsDataset, inode, row);
+  emit_record(row.revision == DirectoryRow::kResolved ? kDirectoryRowsDataset : kRevisedRowsDataset, inode,
+              row);
 }
 
 void Emitter::emit_linked_row(InodeNumber inode, const DirectoryRow& row) {

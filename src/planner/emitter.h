@@ -46,7 +46,6 @@ class Emitter {
   // If the journals are complete, a backtrace's claim goes through verify_claims first.
   void emit_candidate(rules::Candidate candidate);
   void emit_verified_candidate(rules::Candidate candidate);
-  // The only way to append to kDirectoryRowsDataset.
   void emit_row(InodeNumber inode, const DirectoryRow& row);
   // Emits the row of a directory that is in the tree, and what the cycle check needs to know of it.
   void emit_linked_row(InodeNumber inode, const DirectoryRow& row);

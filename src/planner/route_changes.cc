@@ -88,7 +88,7 @@ void route_changes(engine::TaskContext& context) {
   Emitter emitter(context);
   engine::GroupReader changes(context, kEntryChangesDataset);
   engine::GroupReader resolutions(context, kResolutionsDataset);
-  engine::GroupReader rows(context, kDirectoryRowsDataset);
+  RowReader rows(context, context.get_range());
   engine::for_each_key_batch(context, {kEntryChangesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       DirectoryRouter router(resolutions.read_last(key).value(), emitter);

@@ -1,5 +1,7 @@
 #include "planner/stage_sequence.h"
 
+#include <absl/algorithm/container.h>
+
 #include "engine/job.h"
 
 namespace nsrebuild::planner {
@@ -16,6 +18,9 @@ engine::StageSpec StageSequence::make_spec(const Stage& stage) const {
       .record_cost_us = stage.record_cost_us,
       .has_bulk_input = stage.has_bulk_input};
   if (stage.inputs.empty()) spec.tasks.push_back({.description = spec.name});
+  if (absl::c_linear_search(spec.side_inputs, std::string_view(kDirectoryRowsDataset)) ||
+      absl::c_linear_search(spec.joined_inputs, std::string_view(kDirectoryRowsDataset)))
+    spec.side_inputs.emplace_back(kRevisedRowsDataset);
   return spec;
 }
 

@@ -74,13 +74,9 @@ const Stage kResolveListedNames{
     .record_cost_us = 10};
 const Stage kResolveDeferredNames{
     "settle-deferred-names", "resolve", resolve_deferred_names, {kDeferredNamesDataset}, {}, {}, 2};
-const Stage kCutCycles{"cut-cycles",
-                       "connect",
-                       cut_cycles,
-                       {kChildDepthsDataset},
-                       {kDirectoryRowsDataset, kUpperRowsDataset, kRevisedRowsDataset},
-                       {},
-                       1};
+const Stage kCutCycles{
+    "cut-cycles", "connect", cut_cycles, {kChildDepthsDataset}, {kDirectoryRowsDataset, kUpperRowsDataset},
+    {},           1};
 const Stage kListDisplacedFiles{.name = "list-displaced-files",
                                 .progress_label = "connect",
                                 .function = list_displaced_files,
@@ -95,15 +91,14 @@ const Stage kCheckPurgedFiles{.name = "check-purged-files",
                               .joined_inputs = {kResolutionsDataset, kLinkDecisionsDataset,
                                                 kDisplacedFilesDataset, scan::kExpiredPurgesDataset},
                               .record_cost_us = 50};
-const Stage kPlaceInodes{
-    "place-inodes",
-    "connect",
-    place_inodes,
-    {kResolutionsDataset, kLinkDecisionsDataset},
-    {kDirectoryRowsDataset, kUpperRowsDataset, kRevisedRowsDataset, rules::kErasureCodedPoolsDataset,
-     scan::kJournalCoverageDataset, kResolutionsDataset},
-    {kReturnedNamesDataset, kUnjournaledNamesDataset},
-    2};
+const Stage kPlaceInodes{"place-inodes",
+                         "connect",
+                         place_inodes,
+                         {kResolutionsDataset, kLinkDecisionsDataset},
+                         {kDirectoryRowsDataset, kUpperRowsDataset, rules::kErasureCodedPoolsDataset,
+                          scan::kJournalCoverageDataset, kResolutionsDataset},
+                         {kReturnedNamesDataset, kUnjournaledNamesDataset},
+                         2};
 // The further side inputs of place_inodes if the filesystem has snapshots.
 const std::vector<std::string_view> kRealmDatasets = {kRealmRecordsDataset, kDirectorySnapshotsDataset,
                                                       kJournaledRemovalsDataset};
@@ -134,7 +129,7 @@ const Stage kTracePaths{"trace-paths",
                         "connect",
                         trace_paths,
                         {kEntryChangesDataset, kPathRequestsDataset, kSpreadRequestsDataset},
-                        {kDirectoryRowsDataset, kUpperRowsDataset, kRevisedRowsDataset},
+                        {kDirectoryRowsDataset, kUpperRowsDataset},
                         {kResolutionsDataset, kDepartedEntriesDataset},
                         4};
 const Stage kSumStatistics{"sum-statistics",

@@ -73,19 +73,22 @@ evidence::SnapRange RealmReader::get_dentry_range(const rules::RealmLink& link) 
 void RealmReader::read_nodes(std::span<const InodeNumber> directories) {
   if (!rows_) {
     rows_ = reader_.open_table(kDirectoryRowsDataset);
+    revised_rows_ = reader_.open_table(kRevisedRowsDataset);
     records_ = reader_.open_table(kRealmRecordsDataset);
     snapshots_ = reader_.open_table(kDirectorySnapshotsDataset);
   }
   std::vector<uint64_t> keys;
   absl::c_transform(directories, std::back_inserter(keys), evidence::get_inode_key);
   absl::c_sort(keys);
-  rows_->lookup_records(keys, [&](uint64_t key, const DirectoryRow& row) {
+  const auto add_row = [&](uint64_t key, const DirectoryRow& row) {
     Node& node = nodes_.at(evidence::get_key_inode(key));
     node.exists |= row.is_in_tree();
     node.is_unlinked |= row.revision == DirectoryRow::kEvicted && row.is_deleted;
     if (row.revision == DirectoryRow::kResolved)
       node.record.links = {{.parent = row.link.parent, .dentry_first = row.first}};
-  });
+  };
+  rows_->lookup_records(keys, add_row);
+  revised_rows_->lookup_records(keys, add_row);
   records_->lookup_records(keys, [&](uint64_t key, rules::RealmRecord&& record) {
     nodes_.at(evidence::get_key_inode(key)).record = std::move(record);
   });

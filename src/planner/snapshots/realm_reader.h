@@ -42,6 +42,7 @@ class RealmReader {
   uint64_t cached_bytes_ = 0;
   // They are opened on first use, so a filesystem without snapshots reads none of them.
   std::unique_ptr<engine::RecordTable<DirectoryRow>> rows_;
+  std::unique_ptr<engine::RecordTable<DirectoryRow>> revised_rows_;
   std::unique_ptr<engine::RecordTable<rules::RealmRecord>> records_;
   std::unique_ptr<engine::Table> snapshots_;
   absl::node_hash_map<cephfs::InodeNumber, Node> nodes_;

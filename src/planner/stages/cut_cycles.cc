@@ -51,7 +51,7 @@ void cut_cycles(engine::TaskContext& context) {
   Emitter emitter(context);
   Ancestry ancestry(context, context.get_memory_budget(), RowSource::kUpperRows);
   engine::GroupReader child_depths(context, kChildDepthsDataset);
-  engine::GroupReader rows(context, kDirectoryRowsDataset);
+  RowReader rows(context, context.get_range());
   engine::for_each_key_batch(
       context, {kChildDepthsDataset},
       [&](std::span<const uint64_t> keys) {

@@ -86,7 +86,8 @@ class LostFoundBuilder {
   // The MDS lets no client remove or rename a directory inside the lost+found of cephfs-data-scan.
   bool is_reusable_directory(InodeNumber inode) {
     if (inode == cephfs::kLostAndFoundInode) return false;
-    const auto row = open_key(kDirectoryRowsDataset, inode).read_last(get_inode_key(inode));
+    const uint64_t key = get_inode_key(inode);
+    const auto row = RowReader(context_, {key, key}).read_last(key);
     return row && row->accepts_entries() &&
            (row->has_lost_attributes || row->ownership.value_or(evidence::Ownership{}).uid == 0);
   }

@@ -59,7 +59,7 @@ class NameConflictResolver {
         emitter_(context),
         names_(context.open_cursor(dataset, context.get_range())),
         resolutions_(context, kResolutionsDataset),
-        rows_(context, kDirectoryRowsDataset),
+        rows_(context, context.get_range()),
         published_(context, kPublishedDirectoriesDataset) {}
 
   void resolve_range() {
@@ -345,7 +345,7 @@ class NameConflictResolver {
   Emitter emitter_;
   std::unique_ptr<engine::RecordCursor<NameRecord>> names_;
   engine::GroupReader<rules::Resolution> resolutions_;
-  engine::GroupReader<DirectoryRow> rows_;
+  RowReader rows_;
   engine::GroupReader<PublishedDirectory> published_;
   std::shared_ptr<std::vector<rules::Renumbering>>
       renumberings_;                              // Of the directory that is being collected.
