@@ -24,7 +24,7 @@ It counts the distinct remote key blocks of their ancestors. An *upper row* is t
 
 The upper rows are broadcast. The threshold is the number of data objects divided by 200,000, so they stay about 100,000 at any size, and the engine reads far more as an ordinary table.
 By estimate, twice as many would cost three stages more to fetch than they save.
-Every revised row has a copy in a second small dataset, which is read first, so the upper rows are broadcast only once.
+The revised rows are in a second small dataset, which is read first, so the upper rows are broadcast only once.
 
 Former paths and the paths of hard links are no longer looked up. Each is traced under the key of its parent, which has changed and is traced anyway, and `sum-statistics` joins it with its audit record.
 That adds no stage.
@@ -52,11 +52,16 @@ Real Ceph on 64 one-core hosts, with 25.8 million objects, one run each. Both ga
 The remaining broadcast now runs beside `settle-names`. `simulate-hosts --hosts 496 --objects 200000000 --scale 64` has far fewer blocks than a real run. It went from 238,033 remote
 operations and 147 serial rounds in `trace-paths` to 85,893 and 61, from 66 rounds to 31 in `cut-cycles`, and from 38 to 25 in `place-inodes`.
 
+At full size, on 496 real hosts (one run), `trace-paths` took 4.0 s instead of 29.0, with 216 requests per host instead of 6,708. `cut-cycles` took 2.0 s and `place-inodes` 4.5 s.
+That is far below the model's count, presumably because one read covers nearby blocks.
+
 On one loaded host the planner's stages took 4.5, 3.9 and 4.1 s before, and 4.6, 3.6 and 4.0 s after (`synthetic`, 1 million objects, three seeds, alternated).
 On a local cluster with 300,000 objects and hard links, the 42,155 audit records and the digest were equal.
 
 ## What failed
 
+- **The revised rows were at first also among all rows.** In the full-size run, 59 to 69% of the waiting in those three stages was for one host, with 8 to 13 requests from each other host.
+  By inference, it had the merged revised rows, which every round of lookups read in vain. They are now only in their own dataset. That change has not been timed.
 - **Two runs of `synthetic` seemed to break P4,** with 24,856 to 25,573 `data-uncertain` findings on the same input, also before these changes. By reading, its store lists objects at invented positions,
   so the search for gaps in a pool finds false ones that depend on the scan's task ranges.
 - **`simulate-hosts --scale 1` with a directory of 2 million files hung.** By reading, its hosts share the static permits of `build-objects`.

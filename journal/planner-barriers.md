@@ -17,7 +17,7 @@ Simulated: `simulate-hosts --hosts 496 --objects 200000000 --largest-directory 2
 | A large dataset gets no second merge that only saves reads | `object_edits`: 1.0 to 1.2 s in 44 tasks | Not run. By count, each host of `build-objects` makes about 130 more reads |
 | `require-parents` runs beside `check-objects`, and `check-dentries` beside the snapshot checks and the summary | | Not measured. The simulation has no `check-objects` |
 
-On 64 real hosts, `settle-names` took 1.2 s before and 0.9 s after. The time from `resolve-inodes` to the start of `build-objects` fell from 27.4 to 9.3 s, mostly through the [upper rows](ancestor-lookups.md).
+On 496 real hosts, `settle-names` then took 5.3 s, with a tail of 0.8 s instead of 15.4. On 64, it took 1.2 s before and 0.9 s after. The time from `resolve-inodes` to the start of `build-objects` fell from 27.4 to 9.3 s, mostly through the [upper rows](ancestor-lookups.md).
 
 ## The cost of the fixes since 0.4.0
 
