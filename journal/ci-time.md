@@ -70,4 +70,4 @@ of the sample's CPU time. `perf record -F 29` missed 85% of the CPU time, which 
 
 The output of the third failure was lost, so its cause is inferred. It did not occur in 24 runs on two cores, or in 76 with other
 sleep times. With a delay of 7 s or more after the OSD's stop, 8 of 8 runs timed out before the prepare, and none with
-the fix. A wrong guess was that an OSD serves requests briefly after SIGSTOP: it served 0 of 300.
+the fix. An OSD also [serves requests briefly after SIGSTOP](bug-intermittent-setups.md#sigstop), although it served 0 of 300 here.

@@ -48,5 +48,23 @@ So the checker still allows both modes there, and for directories. With `--destr
 
 | Test | Why |
 |---|---|
-| `test_replica_copies.py`, `object_comparison_test.cc`, `replica_comparison_test.cc` | The data of replicas is no longer compared, which is a known issue with an expected failure. One test's fault changed from a removed copy to an added xattr |
+| `test_replica_copies.py`, `object_comparison_test.cc`, `replica_comparison_test.cc` | The data of replicas is compared only with device access. The rest is a known issue with an expected failure. One test's fault changed from a removed copy to an added xattr |
 | `lab/simulation/sequence/scrub.cc` | It accepts a scheduled truncation whose bits equal the stored dentries, and does not check that each pending truncation has its event |
+
+## The changes of the speed work and the later fixes
+
+The same model read the changed and deleted tests since `b677203c`, which other models had written.
+
+| Test | Verdict |
+|---|---|
+| `foreign_journal_test.cc` | **Two tests were lost**: a new file of that name had overwritten them. They are restored and pass, and the new ones are in `other_filesystem_journal_test.cc` |
+| `harness/losses.py` | Looser, by a rule with its own evidence: the restriction needs more names than the surviving nlink, and a private directory that one of them bypasses |
+| `harness/evidence.py` | Looser. A directory that only a queued, deleted file's backtrace names may be in lost+found, as for any other former descendant. It has a finding, but a live empty directory does lose its path |
+| `test_publication_with_paused_osd.py`, first pass | A new fault test whose workload rose from 20,000 to 30,000 objects when the product's guarantee was limited to long batches. No e2e test has a shorter batch |
+| `test_journal_of_other_filesystem.py` | Expects a refusal instead of a finding, follows both of its steps, and keeps the assertions about the tree |
+| `test_deep_scrubbed_append.py`, `test_damaged_replica_table.py` | Stricter |
+| `test_replica_copies.py`, `test_replica_digests.py`, `replica_comparison_test.cc` | They cover more objects and both paths. The count of tasks per host is no longer asserted there |
+| `test_operation_counts.py` | The same bound on reads per object, over the objects that are now digested too |
+| `local_repair_test.cc` | One task per host is no longer asserted for reads that were removed, and a new test counts the reads. The other case needs a mount lease to reach its phase |
+| `test_mount.py` | Its workload of 0.4.0 is back |
+| `shuffle_test.cc`, `bound_task_test.cc`, `device_path_test.cc`, `unstored_directories_test.cc`, `test_possibly_deleted_in_snapshot.py`, `test_undone_damage_after_replacement.py` | As strict: fixtures and further cases |

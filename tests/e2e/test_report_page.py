@@ -114,10 +114,8 @@ def recover_site(cluster, directory):
     cluster.fail_filesystem()
     damage.overwrite_journal(cluster, 1)
     damage.delete_dirfrags(cluster, *lost_inodes)
-    object_count = sum(
-        len(objects.read_object_versions(cluster, pool))
-        for pool in (cluster.metadata_pool, cluster.data_pool)
-    )
+    # The listing includes the whiteout of the snapshot's removed file, if the MDS has already purged it.
+    object_count = sum(len(cluster.list_objects(pool)) for pool in (cluster.metadata_pool, cluster.data_pool))
     summary = cluster.recover_filesystem("--infer-owners").stdout
     for name, options in {
         "whole": (),
