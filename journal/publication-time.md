@@ -34,7 +34,9 @@ Together, with 2 threads and the second rejected window below, the time from the
 
 ## What stands in the way
 
-The writes themselves. In one run on 64 real hosts, the median host needed 21 s for the three stages, and the last 35 s. The same host was last in each, and its OSD used 1.6 times the CPU time of the others.
+One run on 496 real hosts took 53 s from the seal to the end of an offline repair, where 0.4.0 had taken 77 s and its reads of the versions. The three write stages took 42 s instead of 56.5. The median host
+needed 21 s for them, and 90% of the hosts 26 s. The same host was last in each, and all agents waited most for one other. Their OSDs' work cannot move. The hosts were still a quarter idle until 90% were done.
+The 18 stages of commits took 10 s, all beside the statistics. Routing and the move log took 5.6 s before the writes, and the tables, logs and versions 5.3 s after them.
 
 Four ranks take 4.0 s from `up:replay` to `up:active` with Ceph's default Paxos timers, measured on one host: a round of 1 s for each state.
 
