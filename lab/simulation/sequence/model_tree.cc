@@ -85,6 +85,13 @@ std::string describe_inode(const ModelInode& inode) {
 
 // Ignores the entries.
 bool match_inode(const ModelInode& expected, ModelInode actual) {
+  if (actual.uid == 0 && actual.gid == 0 &&
+      expected.lost_values == LostValues{actual.type, actual.xattrs, actual.symlink_target}) {
+    actual.type = expected.type;
+    actual.xattrs = expected.xattrs;
+    actual.symlink_target = expected.symlink_target;
+  }
+  actual.lost_values = expected.lost_values;
   if (!expected.permissions) actual.permissions.reset();
   actual.may_lose_group_and_other_bits = expected.may_lose_group_and_other_bits;
   if (expected.may_lose_group_and_other_bits && expected.permissions &&

@@ -21,6 +21,14 @@ constexpr char kLostAndFoundName[] = "lost+found";
 constexpr InodeNumber kFirstPlaceholderInode = InodeNumber{1} << 60;
 
 // An unset attribute may have any value: it was lost, or the writer's clock determined it.
+struct LostValues {
+  uint32_t type = S_IFREG;
+  cephfs::XattrMap xattrs;
+  std::string symlink_target;
+
+  bool operator==(const LostValues&) const = default;
+};
+
 struct ModelInode {
   uint32_t type = S_IFREG;
   std::optional<uint32_t> permissions;
@@ -34,6 +42,9 @@ struct ModelInode {
   std::map<std::string, InodeNumber> entries;
   // Only its backtrace records this file's move to another directory, where more users may reach it.
   bool may_lose_group_and_other_bits = false;
+  // Set if the attributes are lost. A replaced job's move log may still have them, and they then return as
+  // root's.
+  std::optional<LostValues> lost_values;
 
   bool operator==(const ModelInode&) const = default;
 };

@@ -266,8 +266,13 @@ class Sequence {
     std::optional<Error> error = run_to_completion({"recover"});
     // A command that is only sent to another state pool has not looked at that pool's job yet.
     if (error && std::string_view(error->what()).find("has the unfinished job") != std::string_view::npos) {
-      const std::optional<Command> redirected = parse_next_step(error->what());
+      const std::string message = error->what();
+      const std::optional<Command> redirected = parse_next_step(message);
       if (redirected && !redirected->restarts) error = run_to_completion(*redirected);
+      // If a newer job hides that one, the message names `undo` first.
+      const size_t last_step = message.rfind("`nsrebuild ");
+      if (!error && last_step != message.find("`nsrebuild "))
+        error = run_to_completion(parse_next_step(message.substr(last_step)).value());
     }
     if (error) {
       const bool must_fail_filesystem =

@@ -48,12 +48,14 @@ SurvivingMetadata find_surviving_metadata(const MemoryStore& store,
 // object.
 void forget_attributes(MemoryStore& store, const cephfs::Inode& stored, ModelInode& inode) {
   spdlog::info("damage: the attributes of inode {:#x} are lost", stored.number);
+  const LostValues lost_values{inode.type, inode.xattrs, inode.symlink_target};
   inode = {.type = inode.type,
            .symlink_target = inode.symlink_target,
            .words = inode.words,
            .entries = inode.entries};
   const auto xattrs = store.read_object({.object = get_backtrace_object(stored), .xattrs = true}).xattrs;
   if (S_ISLNK(inode.type) && !xattrs.contains(cephfs::kSymlinkXattr)) inode = {.type = S_IFREG};
+  inode.lost_values = lost_values;
   for (const auto& [id, object] : dump_inode_objects(store, kSequenceDataPool)) {
     if (id.inode != stored.number) continue;
     inode.size =
