@@ -61,6 +61,7 @@ The same model read the changed and deleted tests since `b677203c`, which other 
 | `harness/losses.py` | Looser, by a rule with its own evidence: the restriction needs more names than the surviving nlink, and a private directory that one of them bypasses |
 | `harness/evidence.py` | Looser. A directory that only a queued, deleted file's backtrace names may be in lost+found, as for any other former descendant. It has a finding, but a live empty directory does lose its path |
 | `test_publication_with_paused_osd.py`, first pass | A new fault test whose workload rose from 20,000 to 30,000 objects when the product's guarantee was limited to long batches. No e2e test has a shorter batch |
+| `test_faults.py`, every process is killed | Its faults and timing are unchanged. A replica stage of the scan may end after a kill in the planner, beside which it now runs. One that `status` shows as complete must still be unchanged, so only a repetition within that lag would be missed. It passed 6 of 6 runs on Ceph 18 |
 | `test_journal_of_other_filesystem.py` | Expects a refusal instead of a finding, follows both of its steps, and keeps the assertions about the tree |
 | `test_deep_scrubbed_append.py`, `test_damaged_replica_table.py` | Stricter |
 | `test_replica_copies.py`, `test_replica_digests.py`, `replica_comparison_test.cc` | They cover more objects and both paths. The count of tasks per host is no longer asserted there |
