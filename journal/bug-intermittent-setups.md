@@ -1,6 +1,6 @@
 # Tests whose set-up depended on a race in Ceph
 
-**Found by** CI, which failed once in `test_scan_paths.py`, and by a model that then searched for the same kind. No cause was in the product.
+**Found by** CI, which failed once in `test_scan_paths.py`, and by a model that then searched for the same kind. None of the six causes was in the product.
 [flaky-tests.md](flaky-tests.md) has the earlier kinds.
 
 ## Method
@@ -24,6 +24,13 @@ That lets the MDS finish what it otherwise only finishes on a loaded host. It co
 
 The signal wakes one thread, which stops the others once it is scheduled. This was [once dismissed](ci-time.md#the-failures), after 0 of 300 requests were served.
 A first repetition gave 0 of 600 too. It takes a sender that keeps its CPU: with a busy wait after the request, the OSD served 4 of 1,500 writes, and 0 of 1,500 after `suspend_process`.
+
+## Two later failures in CI
+
+Both causes are inferred by reading, and neither was reproduced.
+
+- In `test_agent_with_few_free_file_descriptors`, librados crashed in `NetworkStack::stop` in the second in which the agent reported that it was ready. The agent's further librados instances were still connecting when the test lowered its limit. The agent now waits for them before that message. librados can still crash if it has no descriptors while it connects.
+- `test_write_that_raises_no_version_is_noticed[operator_key]` is a race of the product. With that key the PGs' counters come from ceph-mgr, and the job waits only `mgr_stats_period` and a second for them. A loaded OSD reports later, so `publish` missed a `rados cp`.
 
 ## Not explained
 

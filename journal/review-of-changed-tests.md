@@ -62,6 +62,7 @@ The same model read the changed and deleted tests since `b677203c`, which other 
 | `harness/evidence.py` | Looser. A directory that only a queued, deleted file's backtrace names may be in lost+found, as for any other former descendant. It has a finding, but a live empty directory does lose its path |
 | `test_publication_with_paused_osd.py`, first pass | A new fault test whose workload rose from 20,000 to 30,000 objects when the product's guarantee was limited to long batches. No e2e test has a shorter batch |
 | `test_faults.py`, every process is killed | Its faults and timing are unchanged. A replica stage of the scan may end after a kill in the planner, beside which it now runs. One that `status` shows as complete must still be unchanged, so only a repetition within that lag would be missed. It passed 6 of 6 runs on Ceph 18 |
+| `lab/simulation/sequence` | Looser: an inode with lost attributes may regain its type, xattrs and target, but only all three exactly as they were, and as root's. Its operator now also follows a refusal's second step |
 | `test_journal_of_other_filesystem.py` | Expects a refusal instead of a finding, follows both of its steps, and keeps the assertions about the tree |
 | `test_deep_scrubbed_append.py`, `test_damaged_replica_table.py` | Stricter |
 | `test_replica_copies.py`, `test_replica_digests.py`, `replica_comparison_test.cc` | They cover more objects and both paths. The count of tasks per host is no longer asserted there |
