@@ -92,17 +92,22 @@ std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId p
   return reply.value("pg_ready", false) ? std::optional(std::move(pgs)) : std::nullopt;
 }
 
-// ceph-mgr gives its own value to the OSDs, and only it knows one from its ceph.conf.
+// ceph-mgr gives its own mgr_stats_period to the OSDs, and only it knows one from its ceph.conf. Its commands
+// show a report only after its next tick.
 std::chrono::seconds query_statistics_period(RadosClient& client) {
   const std::string name = client.run_monitor_query({{"prefix", "mgr stat"}}).value("active_name", "");
-  if (name.empty()) return kDefaultStatisticsPeriod;
-  const std::optional<CommandReply> reply = client.run_manager_command(
-      {{"prefix", "config show"}, {"who", "mgr." + name}, {"key", "mgr_stats_period"}},
-      /*waits_for_overdue_reply=*/false);
-  uint32_t seconds = 0;
-  if (!reply || reply->result != 0 || !absl::SimpleAtoi(reply->output, &seconds))
-    return kDefaultStatisticsPeriod;
-  return std::max(std::chrono::seconds(seconds), kDefaultStatisticsPeriod);
+  const auto query_period = [&](const char* key, std::chrono::seconds default_period) {
+    if (name.empty()) return default_period;
+    const std::optional<CommandReply> reply =
+        client.run_manager_command({{"prefix", "config show"}, {"who", "mgr." + name}, {"key", key}},
+                                   /*waits_for_overdue_reply=*/false);
+    uint32_t seconds = 0;
+    if (!reply || reply->result != 0 || !absl::SimpleAtoi(reply->output, &seconds)) return default_period;
+    return std::max(std::chrono::seconds(seconds), default_period);
+  };
+  constexpr std::chrono::seconds kDefaultTickPeriod{2};
+  return query_period("mgr_stats_period", kDefaultStatisticsPeriod) +
+         query_period("mgr_tick_period", kDefaultTickPeriod);
 }
 
 PoolCounters query_pg_counters(RadosClient& client, const PoolInfo& pool,
