@@ -120,6 +120,15 @@ the time at which they were written, and the [manual](../README.md) describes th
 - [many-hosts](many-hosts.md): From 12 hosts to 1,000
 - [rehearsal](rehearsal.md): Rehearsing the run on 1,000 hosts
 - [thousand-hosts](thousand-hosts.md): 200 million objects on 496 hosts, where the time goes, and the projection
+- [second-full-run](second-full-run.md): Halving the full-size recovery, and the current projection
+- [replica-digests](replica-digests.md): Digesting every metadata copy on its own host
+- [replica-scan](replica-scan.md): Scanning a failed agent's PGs from their replicas
+- [fault-costs](fault-costs.md): What the faults cost apart from the scan
+- [pg-survey](pg-survey.md): Asking every PG
+- [journal-outlines](journal-outlines.md): Dividing a long journal among hosts
+- [ancestor-lookups](ancestor-lookups.md): Lookups of directory rows
+- [planner-barriers](planner-barriers.md): Serial rounds and barriers of the planner
+- [publication-time](publication-time.md): The time of the publication
 - [stock-comparison](stock-comparison.md): A fair time for the stock procedure
 - [synthetic-benchmarks](synthetic-benchmarks.md): 200 million objects and 3.2 billion files on the synthetic store
 - [synthetic-costs](synthetic-costs.md): Our own CPU, bytes and memory per object
@@ -142,6 +151,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 ## Reviews
 
 - [assumptions-review](assumptions-review.md): Review of the assumptions about Ceph and FUSE
+- [review-of-changed-tests](review-of-changed-tests.md): Review of the tests that changed after 0.4.0
 - [design-review](design-review.md): Design review
 - [source-structure](source-structure.md): Rules apart from I/O, and typed datasets
 - [new-user-trial](new-user-trial.md): New-user trial
@@ -153,36 +163,36 @@ the time at which they were written, and the [manual](../README.md) describes th
 ### Names, renames and versions
 
 [alternate-names](bug-alternate-names.md), [changed-btime](bug-changed-btime.md), [corrupt-mdsdir-backtrace](bug-corrupt-mdsdir-backtrace.md),
-[cycle-before-cut](bug-cycle-before-cut.md), [damaged-backtrace-version](bug-damaged-backtrace-version.md),
-[damaged-inode-version](bug-damaged-inode-version.md), [damaged-version-bytes](bug-damaged-version-bytes.md),
-[directory-renamed-back](bug-directory-renamed-back.md), [duplicated-primary-dentry](bug-duplicated-primary-dentry.md),
-[export-of-sibling-fragment](bug-export-of-sibling-fragment.md), [fnode-ahead-of-entries](bug-fnode-ahead-of-entries.md),
+[cycle-before-cut](bug-cycle-before-cut.md), [damaged-backtrace-version](bug-damaged-backtrace-version.md), [damaged-inode-version](bug-damaged-inode-version.md),
+[damaged-version-bytes](bug-damaged-version-bytes.md), [directory-renamed-back](bug-directory-renamed-back.md),
+[duplicated-primary-dentry](bug-duplicated-primary-dentry.md), [export-of-sibling-fragment](bug-export-of-sibling-fragment.md),
+[fnode-ahead-of-entries](bug-fnode-ahead-of-entries.md), [fnode-version-with-lost-import](bug-fnode-version-with-lost-import.md),
 [injected-dentries](bug-injected-dentries.md), [move-into-lost-dirfrag](bug-move-into-lost-dirfrag.md), [obsolete-peer-rename](bug-obsolete-peer-rename.md),
 [outdated-journal-copy](bug-outdated-journal-copy.md), [peer-rename-of-file](bug-peer-rename-of-file.md), [pending-backtrace](bug-pending-backtrace.md),
 [renames-after-data-scan](bug-renames-after-data-scan.md), [second-recovery-statistics](bug-second-recovery-statistics.md),
-[shared-number-of-private-file](bug-shared-number-of-private-file.md), [uncommitted-peer-rename](bug-uncommitted-peer-rename.md),
-[unknown-rename-destination](bug-unknown-rename-destination.md), [users-lost-found](bug-users-lost-found.md)
+[shared-number-of-private-file](bug-shared-number-of-private-file.md), [simulation-oracle](bug-simulation-oracle.md),
+[uncommitted-peer-rename](bug-uncommitted-peer-rename.md), [unknown-rename-destination](bug-unknown-rename-destination.md), [users-lost-found](bug-users-lost-found.md)
 
 ### Deleted files and hard links
 
 [ctime-of-rolled-back-link](bug-ctime-of-rolled-back-link.md), [hard-link-removed-in-lost-journal](bug-hard-link-removed-in-lost-journal.md),
-[live-directory-in-deleted-directory](bug-live-directory-in-deleted-directory.md), [live-file-called-deleted](bug-live-file-called-deleted.md),
-[live-file-called-leaked](bug-live-file-called-leaked.md), [live-file-in-deleted-directory](bug-live-file-in-deleted-directory.md),
-[peer-link-in-purged-directory](bug-peer-link-in-purged-directory.md), [possibly-deleted-access](bug-possibly-deleted-access.md),
-[promoted-link-duplicates-inode](bug-promoted-link-duplicates-inode.md), [purged-before-export](bug-purged-before-export.md),
-[purged-directory-counts-as-damage](bug-purged-directory-counts-as-damage.md), [purged-entry-of-removed-directory](bug-purged-entry-of-removed-directory.md),
-[removed-directory-cancels-departed-file](bug-removed-directory-cancels-departed-file.md), [removed-peer-link](bug-removed-peer-link.md),
-[replaced-file-with-link](bug-replaced-file-with-link.md)
+[link-removed-by-outdated-count](bug-link-removed-by-outdated-count.md), [live-directory-in-deleted-directory](bug-live-directory-in-deleted-directory.md),
+[live-file-called-deleted](bug-live-file-called-deleted.md), [live-file-called-leaked](bug-live-file-called-leaked.md),
+[live-file-in-deleted-directory](bug-live-file-in-deleted-directory.md), [peer-link-in-purged-directory](bug-peer-link-in-purged-directory.md),
+[possibly-deleted-access](bug-possibly-deleted-access.md), [promoted-link-duplicates-inode](bug-promoted-link-duplicates-inode.md),
+[purged-before-export](bug-purged-before-export.md), [purged-directory-counts-as-damage](bug-purged-directory-counts-as-damage.md),
+[purged-entry-of-removed-directory](bug-purged-entry-of-removed-directory.md), [removed-directory-cancels-departed-file](bug-removed-directory-cancels-departed-file.md),
+[removed-peer-link](bug-removed-peer-link.md), [replaced-file-with-link](bug-replaced-file-with-link.md)
 
 ### File sizes, data and times
 
-[append-after-rebuilt-size](bug-append-after-rebuilt-size.md), [converted-inline-data](bug-converted-inline-data.md),
+[append-after-rebuilt-size](bug-append-after-rebuilt-size.md), [converted-inline-data](bug-converted-inline-data.md), [deep-scrubbed-append](bug-deep-scrubbed-append.md),
 [erasure-coded-full-object](bug-erasure-coded-full-object.md), [erasure-coded-last-object](bug-erasure-coded-last-object.md),
 [erasure-coded-overwrite](bug-erasure-coded-overwrite.md), [explicit-mtime-of-open-file](bug-explicit-mtime-of-open-file.md),
 [finished-truncation](bug-finished-truncation.md), [hidden-truncate-sequence](bug-hidden-truncate-sequence.md), [leftover-objects](bug-leftover-objects.md),
 [lost-inline-data](bug-lost-inline-data.md), [open-file-mtime](bug-open-file-mtime.md), [probed-object-in-namespace](bug-probed-object-in-namespace.md),
 [rebuilt-size-after-truncation](bug-rebuilt-size-after-truncation.md), [recreated-first-object](bug-recreated-first-object.md),
-[stray-truncation](bug-stray-truncation.md), [unreported-absent-objects](bug-unreported-absent-objects.md),
+[sparse-file-in-namespace](bug-sparse-file-in-namespace.md), [stray-truncation](bug-stray-truncation.md), [unreported-absent-objects](bug-unreported-absent-objects.md),
 [whiteout-truncate-sequence](bug-whiteout-truncate-sequence.md), [writes-after-rebuilt-size](bug-writes-after-rebuilt-size.md),
 [xattr-write-before-failed-start](bug-xattr-write-before-failed-start.md)
 
@@ -201,28 +211,29 @@ the time at which they were written, and the [manual](../README.md) describes th
 [damaged-journal-pointer](bug-damaged-journal-pointer.md), [deep-scrubbed-journal](bug-deep-scrubbed-journal.md),
 [discarded-journal-entries](bug-discarded-journal-entries.md), [foreign-purge-queue](bug-foreign-purge-queue.md),
 [journal-expire-position](bug-journal-expire-position.md), [journal-header-object-size](bug-journal-header-object-size.md),
-[journal-in-backup-inode](bug-journal-in-backup-inode.md), [leftovers-of-journal-reset](bug-leftovers-of-journal-reset.md),
-[overwritten-journal-tail](bug-overwritten-journal-tail.md), [queued-purge-of-inactive-rank](bug-queued-purge-of-inactive-rank.md),
-[rank-stopped-by-reset](bug-rank-stopped-by-reset.md), [reset-after-rmdir](bug-reset-after-rmdir.md),
+[journal-in-backup-inode](bug-journal-in-backup-inode.md), [journal-of-other-filesystem](bug-journal-of-other-filesystem.md),
+[leftovers-of-journal-reset](bug-leftovers-of-journal-reset.md), [overwritten-journal-tail](bug-overwritten-journal-tail.md),
+[queued-purge-of-inactive-rank](bug-queued-purge-of-inactive-rank.md), [rank-stopped-by-reset](bug-rank-stopped-by-reset.md),
+[reset-after-rmdir](bug-reset-after-rmdir.md), [reverted-journal-after-undo](bug-reverted-journal-after-undo.md),
 [rewrite-after-journal-reset](bug-rewrite-after-journal-reset.md), [spliced-journal](bug-spliced-journal.md)
 
 ### Memory and time
 
-[journal-memory](bug-journal-memory.md), [long-cycle](bug-long-cycle.md), [long-scan](bug-long-scan.md),
-[memory-of-large-dirfrags](bug-memory-of-large-dirfrags.md), [oversized-xattrs](bug-oversized-xattrs.md),
-[row-without-location](bug-row-without-location.md), [scattered-inode-numbers](bug-scattered-inode-numbers.md),
-[sparse-file-planning](bug-sparse-file-planning.md)
+[journal-memory](bug-journal-memory.md), [long-cycle](bug-long-cycle.md), [long-scan](bug-long-scan.md), [memory-of-large-dirfrags](bug-memory-of-large-dirfrags.md),
+[oversized-xattrs](bug-oversized-xattrs.md), [row-without-location](bug-row-without-location.md), [scattered-inode-numbers](bug-scattered-inode-numbers.md),
+[slow-journal-copies](bug-slow-journal-copies.md), [sparse-file-planning](bug-sparse-file-planning.md)
 
 ### Agents, monitors and OSDs
 
 [adopted-revoked-run](bug-adopted-revoked-run.md), [agent-without-monitors](bug-agent-without-monitors.md), [broken-agent](bug-broken-agent.md),
 [changed-monitor-map](bug-changed-monitor-map.md), [class-rate-limit](bug-class-rate-limit.md),
 [crashed-agents-lengthen-timeouts](bug-crashed-agents-lengthen-timeouts.md), [damaged-manifest](bug-damaged-manifest.md),
-[damaged-primary-table](bug-damaged-primary-table.md), [descriptor-limit](bug-descriptor-limit.md), [late-manager-reply](bug-late-manager-reply.md),
-[outdated-osd-map](bug-outdated-osd-map.md), [overwritten-class-file](bug-overwritten-class-file.md),
-[partly-cut-off-coordinator](bug-partly-cut-off-coordinator.md), [pg-split-during-scan](bug-pg-split-during-scan.md),
-[reads-without-deadline](bug-reads-without-deadline.md), [replica-read-abort](bug-replica-read-abort.md), [small-max-write-size](bug-small-max-write-size.md),
-[unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md), [unreachable-monitor](bug-unreachable-monitor.md),
+[damaged-primary-table](bug-damaged-primary-table.md), [damaged-replica-table](bug-damaged-replica-table.md), [descriptor-limit](bug-descriptor-limit.md),
+[hard-descriptor-limit](bug-hard-descriptor-limit.md), [late-manager-reply](bug-late-manager-reply.md), [manager-tick](bug-manager-tick.md),
+[outdated-osd-map](bug-outdated-osd-map.md), [overwritten-class-file](bug-overwritten-class-file.md), [partly-cut-off-coordinator](bug-partly-cut-off-coordinator.md),
+[pg-split-during-scan](bug-pg-split-during-scan.md), [reads-without-deadline](bug-reads-without-deadline.md), [replica-data](bug-replica-data.md),
+[replica-read-abort](bug-replica-read-abort.md), [slow-manager-statistics](bug-slow-manager-statistics.md), [small-max-write-size](bug-small-max-write-size.md),
+[unchanged-bad-copy](bug-unchanged-bad-copy.md), [unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md), [unreachable-monitor](bug-unreachable-monitor.md),
 [unread-copy-overwritten](bug-unread-copy-overwritten.md), [wait-after-recreated-pg](bug-wait-after-recreated-pg.md), [write-size](bug-write-size.md)
 
 ### Fencing, outside writes and reopening
@@ -247,7 +258,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 [plan-of-earlier-build](bug-plan-of-earlier-build.md), [queued-purge-after-restart](bug-queued-purge-after-restart.md),
 [queued-purge-with-unpublished-directory](bug-queued-purge-with-unpublished-directory.md), [reads-for-inherited-findings](bug-reads-for-inherited-findings.md),
 [refusal-converts-job](bug-refusal-converts-job.md), [stale-job-drops-options](bug-stale-job-drops-options.md), [tied-dentries](bug-tied-dentries.md),
-[unswitched-writes](bug-unswitched-writes.md), [upgraded-agent](bug-upgraded-agent.md)
+[undone-damage-after-replacement](bug-undone-damage-after-replacement.md), [unswitched-writes](bug-unswitched-writes.md), [upgraded-agent](bug-upgraded-agent.md)
 
 ### Damaged job state, and finding the job
 
@@ -270,14 +281,14 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 [backtrace-of-snapshot-inode](bug-backtrace-of-snapshot-inode.md), [clone-read-at-removed-id](bug-clone-read-at-removed-id.md),
 [clones-without-a-name](bug-clones-without-a-name.md), [cycle-in-snapshot](bug-cycle-in-snapshot.md), [damaged-last-snap](bug-damaged-last-snap.md),
-[damaged-snap-realm](bug-damaged-snap-realm.md), [deleted-file-in-snapshot](bug-deleted-file-in-snapshot.md),
-[duplicate-snapshot-inode](bug-duplicate-snapshot-inode.md), [exported-mkdir](bug-exported-mkdir.md), [finding-names-successor](bug-finding-names-successor.md),
-[foreign-clone-id](bug-foreign-clone-id.md), [gap-between-old-inodes](bug-gap-between-old-inodes.md), [headerless-snapshot](bug-headerless-snapshot.md),
-[inferred-entry-realm](bug-inferred-entry-realm.md), [inode-leaves-snapshot](bug-inode-leaves-snapshot.md),
-[journaled-rename-under-snapshot](bug-journaled-rename-under-snapshot.md), [live-file-with-snapshot-backtrace](bug-live-file-with-snapshot-backtrace.md),
-[lost-clones-unreported](bug-lost-clones-unreported.md), [lost-data-of-remote-snapshot-dentry](bug-lost-data-of-remote-snapshot-dentry.md),
-[lost-link-removal](bug-lost-link-removal.md), [moved-file-access](bug-moved-file-access.md),
-[osd-map-removes-live-snapshot](bug-osd-map-removes-live-snapshot.md), [peer-link-in-snapshot](bug-peer-link-in-snapshot.md),
+[damaged-snap-realm](bug-damaged-snap-realm.md), [deleted-file-in-snapshot](bug-deleted-file-in-snapshot.md), [duplicate-snapshot-inode](bug-duplicate-snapshot-inode.md),
+[exported-mkdir](bug-exported-mkdir.md), [finding-names-successor](bug-finding-names-successor.md), [foreign-clone-id](bug-foreign-clone-id.md),
+[gap-between-old-inodes](bug-gap-between-old-inodes.md), [headerless-snapshot](bug-headerless-snapshot.md), [inferred-entry-realm](bug-inferred-entry-realm.md),
+[inode-leaves-snapshot](bug-inode-leaves-snapshot.md), [journaled-rename-under-snapshot](bug-journaled-rename-under-snapshot.md),
+[live-file-with-snapshot-backtrace](bug-live-file-with-snapshot-backtrace.md), [lost-clones-unreported](bug-lost-clones-unreported.md),
+[lost-data-of-remote-snapshot-dentry](bug-lost-data-of-remote-snapshot-dentry.md), [lost-link-removal](bug-lost-link-removal.md),
+[moved-file-access](bug-moved-file-access.md), [osd-map-removes-live-snapshot](bug-osd-map-removes-live-snapshot.md),
+[peer-link-in-snapshot](bug-peer-link-in-snapshot.md), [possibly-deleted-in-snapshot](bug-possibly-deleted-in-snapshot.md),
 [promoted-link-changes-snapshot](bug-promoted-link-changes-snapshot.md), [punched-file-in-snapshot](bug-punched-file-in-snapshot.md),
 [purged-inode-of-invisible-snapshot](bug-purged-inode-of-invisible-snapshot.md), [queued-stray-truncation](bug-queued-stray-truncation.md),
 [rebuilt-directory-in-snapshot](bug-rebuilt-directory-in-snapshot.md), [rebuilt-subvolume-links](bug-rebuilt-subvolume-links.md),
@@ -287,8 +298,8 @@ the time at which they were written, and the [manual](../README.md) describes th
 [skipped-snapshot-ids-of-replaced-job](bug-skipped-snapshot-ids-of-replaced-job.md), [snap-table-replayed-twice](bug-snap-table-replayed-twice.md),
 [snapshot-before-open](bug-snapshot-before-open.md), [snapshot-behind-table-gap](bug-snapshot-behind-table-gap.md),
 [snapshot-id-reused-after-journal-reset](bug-snapshot-id-reused-after-journal-reset.md), [snapshot-loss-without-count](bug-snapshot-loss-without-count.md),
-[snapshot-of-empty-directory-vanishes](bug-snapshot-of-empty-directory-vanishes.md),
-[snapshot-prepared-before-lost-tail](bug-snapshot-prepared-before-lost-tail.md), [subvolume-hard-link](bug-subvolume-hard-link.md)
+[snapshot-of-empty-directory-vanishes](bug-snapshot-of-empty-directory-vanishes.md), [snapshot-prepared-before-lost-tail](bug-snapshot-prepared-before-lost-tail.md),
+[subvolume-hard-link](bug-subvolume-hard-link.md)
 
 ### Commands, advice and packages
 
@@ -316,14 +327,15 @@ the time at which they were written, and the [manual](../README.md) describes th
 ### Reports, `audit` and `explain`
 
 [audit-export-size](bug-audit-export-size.md), [audit-former-paths](bug-audit-former-paths.md), [audit-into-shared-pipe](bug-audit-into-shared-pipe.md),
-[audit-log-deleted](bug-audit-log-deleted.md), [explain-after-split](bug-explain-after-split.md), [explain-snapshot-file](bug-explain-snapshot-file.md),
-[explain-with-corrupt-predecessor](bug-explain-with-corrupt-predecessor.md), [false-findings-without-damage](bug-false-findings-without-damage.md),
-[false-intact-answers](bug-false-intact-answers.md), [false-no-damage](bug-false-no-damage.md), [late-redo-time](bug-late-redo-time.md),
-[lookup-of-pasted-paths](bug-lookup-of-pasted-paths.md), [lost-found-prefix](bug-lost-found-prefix.md), [missing-entry-counts](bug-missing-entry-counts.md),
-[private-names-in-split-reports](bug-private-names-in-split-reports.md), [report-files](bug-report-files.md),
-[report-of-renamed-bucket](bug-report-of-renamed-bucket.md), [report-of-replaced-job](bug-report-of-replaced-job.md),
-[report-omits-undecryptable-files](bug-report-omits-undecryptable-files.md), [report-with-intact-predecessor](bug-report-with-intact-predecessor.md),
-[summary-omits-replaced-job](bug-summary-omits-replaced-job.md)
+[audit-log-deleted](bug-audit-log-deleted.md), [explain-after-split](bug-explain-after-split.md), [explain-inherited-snapshot](bug-explain-inherited-snapshot.md),
+[explain-snapshot-file](bug-explain-snapshot-file.md), [explain-with-corrupt-predecessor](bug-explain-with-corrupt-predecessor.md),
+[false-findings-without-damage](bug-false-findings-without-damage.md), [false-intact-answers](bug-false-intact-answers.md), [false-no-damage](bug-false-no-damage.md),
+[late-redo-time](bug-late-redo-time.md), [lookup-of-pasted-paths](bug-lookup-of-pasted-paths.md), [lost-found-prefix](bug-lost-found-prefix.md),
+[missing-entry-counts](bug-missing-entry-counts.md), [no-damage-after-export](bug-no-damage-after-export.md),
+[no-damage-for-older-journal](bug-no-damage-for-older-journal.md), [private-name-of-new-directory](bug-private-name-of-new-directory.md),
+[private-names-in-split-reports](bug-private-names-in-split-reports.md), [report-files](bug-report-files.md), [report-of-renamed-bucket](bug-report-of-renamed-bucket.md),
+[report-of-replaced-job](bug-report-of-replaced-job.md), [report-omits-undecryptable-files](bug-report-omits-undecryptable-files.md),
+[report-with-intact-predecessor](bug-report-with-intact-predecessor.md), [summary-omits-replaced-job](bug-summary-omits-replaced-job.md)
 
 ### The mount
 
@@ -370,6 +382,6 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ### The tests themselves
 
-[journal-record-order](bug-journal-record-order.md), [oracle-lacks-rollback-records](bug-oracle-lacks-rollback-records.md),
-[reconnected-client-in-fencing-test](bug-reconnected-client-in-fencing-test.md),
+[intermittent-setups](bug-intermittent-setups.md), [journal-record-order](bug-journal-record-order.md),
+[oracle-lacks-rollback-records](bug-oracle-lacks-rollback-records.md), [reconnected-client-in-fencing-test](bug-reconnected-client-in-fencing-test.md),
 [split-awaited-before-it-is-stored](bug-split-awaited-before-it-is-stored.md), [untested-thaw](bug-untested-thaw.md)

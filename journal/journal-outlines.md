@@ -1,4 +1,4 @@
-#Dividing a long journal among hosts
+# Dividing a long journal among hosts
 
 ## The problem
 

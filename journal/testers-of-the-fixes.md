@@ -15,3 +15,15 @@ All were models, on Ceph 16.2.15, and none had written the code that it tested. 
 | Verdicts and reports | Their fixes | Directed histories | 5, of which 1 was a regression |
 
 More than half of what the fixes' testers found was caused by the fixes. The corrections of those regressions, and the fixes that landed after a tester had begun, have had no tester yet.
+
+## The speed changes and the second fixes
+
+Three further models had about 25 minutes each, on Ceph 16.2.15.
+
+| Part | Load | Finds |
+|---|---|---|
+| Digests, scans from replicas and PG surveys | 73 plans and recoveries under faults, with 3 replicas and cephx | 4, all regressions |
+| The publication and the planner | 28 runs with faults, mounts or outside writes, and 21 comparisons with the earlier build | 2 regressions with one cause |
+| Twelve fixes of rules and answers | 32 random and 14 directed histories | 5, of which 3 were regressions |
+
+None ran long journals, the broadcasts or the resubmission in long batches. The corrections of these finds have had no tester.
