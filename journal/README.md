@@ -170,8 +170,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 [injected-dentries](bug-injected-dentries.md), [move-into-lost-dirfrag](bug-move-into-lost-dirfrag.md), [obsolete-peer-rename](bug-obsolete-peer-rename.md),
 [outdated-journal-copy](bug-outdated-journal-copy.md), [peer-rename-of-file](bug-peer-rename-of-file.md), [pending-backtrace](bug-pending-backtrace.md),
 [renames-after-data-scan](bug-renames-after-data-scan.md), [second-recovery-statistics](bug-second-recovery-statistics.md),
-[shared-number-of-private-file](bug-shared-number-of-private-file.md), [simulation-oracle](bug-simulation-oracle.md),
-[uncommitted-peer-rename](bug-uncommitted-peer-rename.md), [unknown-rename-destination](bug-unknown-rename-destination.md), [users-lost-found](bug-users-lost-found.md)
+[shared-number-of-private-file](bug-shared-number-of-private-file.md), [uncommitted-peer-rename](bug-uncommitted-peer-rename.md), [unknown-rename-destination](bug-unknown-rename-destination.md), [users-lost-found](bug-users-lost-found.md)
 
 ### Deleted files and hard links
 
@@ -382,6 +381,6 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ### The tests themselves
 
-[intermittent-setups](bug-intermittent-setups.md), [journal-record-order](bug-journal-record-order.md),
+[intermittent-setups](bug-intermittent-setups.md), [simulation-oracle](bug-simulation-oracle.md), [journal-record-order](bug-journal-record-order.md),
 [oracle-lacks-rollback-records](bug-oracle-lacks-rollback-records.md), [reconnected-client-in-fencing-test](bug-reconnected-client-in-fencing-test.md),
 [split-awaited-before-it-is-stored](bug-split-awaited-before-it-is-stored.md), [untested-thaw](bug-untested-thaw.md)

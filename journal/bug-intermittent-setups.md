@@ -27,10 +27,7 @@ A first repetition gave 0 of 600 too. It takes a sender that keeps its CPU: with
 
 ## Two later failures in CI
 
-Both causes are inferred by reading, and neither was reproduced.
-
-- In `test_agent_with_few_free_file_descriptors`, librados crashed in `NetworkStack::stop` in the second in which the agent reported that it was ready. The agent's further librados instances were still connecting when the test lowered its limit. The agent now waits for them before that message. librados can still crash if it has no descriptors while it connects.
-- `test_write_that_raises_no_version_is_noticed[operator_key]` is a race of the product. With that key the PGs' counters come from ceph-mgr, and the job waits only `mgr_stats_period` and a second for them. A loaded OSD reports later, so `publish` missed a `rados cp`.
+Both were bugs of the product: a crash [without free descriptors](bug-hard-descriptor-limit.md), and too short a wait for [the manager's counters](bug-manager-tick.md).
 
 ## Not explained
 

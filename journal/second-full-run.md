@@ -112,7 +112,7 @@ Seconds of the same stages in the second and third run. The stages are separate,
 | [Digests from the devices](replica-digests.md) | `digest_replicas`. Its successor runs beside the scan; the stage for data PGs remains | 48.6 | 2.7 |
 | [PG surveys by tasks](pg-survey.md), and [fewer steps of the coordinator](planner-barriers.md) | Outside any stage | 41.0 | 12.3 |
 | [The publication](publication-time.md) | The three write stages | 55.2 | 36.4 |
-| | `write_tables`, which had a tail of 7 s in 0.4.0's run, and `read_repaired_versions` | 11.9 | under 3.8 |
+| | `write_tables`, which had a tail of 7 s in 0.4.0's run, and `read_repaired_versions` | 11.9 | 2.5 |
 | [Lookups of directory rows](ancestor-lookups.md) | The phase `connect` | 32.8 | 14.2 |
 | [Divided journals](journal-outlines.md) | `scan_journals` | 19.1 | 5.8 |
 | None: slower now | `resolve-inodes` and `build-objects` | 10.2 | 14.8 |
@@ -127,7 +127,7 @@ Five agents were killed and five paused, and two coordinators were killed. One h
 | Seconds | Cause |
 |---|---|
 | 20 | The first pass waited until the dead OSD was marked down. Its other PGs were written meanwhile |
-| 20 | The phase `resolve`. It had a takeover and a further fault, and a dead agent's copies were digested through librados for 32 s beside it |
+| 20 | The phase `resolve`. The second takeover left 15 s between two of its stages, against a lease of 5 s. A dead agent's copies were digested through librados for 32 s beside it |
 | 9 | The phase `scan`, with a takeover and three agents' faults |
 | 8 | Two comparisons of PGs for outside writes |
 | 7 | The rest |
