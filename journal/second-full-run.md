@@ -157,6 +157,11 @@ With 25.8 million objects and `--seed 2701`, on two clusters. These are single r
 
 **The first bug fixes cost 11 to 17 s there, about a tenth.** Most of it was outside any stage, where the coordinator queried the PGs' counters.
 
+## One host
+
+On 32 idle cores with 2 million objects and three alternated runs, 424de44d took 5.19 s (5.14 to 5.40), and 0.4.0 4.74 s (4.66 to 4.90). **So one host is 9% slower.** Before the first stage it is 0.3 s slower, which was not profiled.
+b677203c, with only the first bug fixes, took 5.07 and 5.20 s on another such machine, and 24 s once while its host was contended. So the fixes probably cost that time, and the speed changes gain nothing there.
+
 ## The projection
 
 It is [the earlier one](thousand-hosts.md#the-projection), with these rows replaced. Rates are those of the median host above.
