@@ -13,8 +13,10 @@ namespace {
 constexpr uint64_t kMaxBatchObjectCount = 16384;
 constexpr std::chrono::seconds kMaxBatchDuration{1};
 
-// Returns nothing if the object is undecodable, or changes while it is read.
-std::optional<uint64_t> digest_object(bluestore::PgCursor& cursor, const bluestore::ListedObject& object) {
+// Returns nothing if the object is undecodable, or changes while it is read. Adds its omap keys to
+// `key_count`.
+std::optional<uint64_t> digest_object(bluestore::PgCursor& cursor, const bluestore::ListedObject& object,
+                                      uint64_t& key_count) {
   const std::optional<std::string_view> header = cursor.read_omap_header();
   if (!header) return std::nullopt;
   store::ObjectDigest digest(object.key.name, object.info.user_version, object.info.size);
@@ -22,6 +24,7 @@ std::optional<uint64_t> digest_object(bluestore::PgCursor& cursor, const bluesto
   digest.add_bytes(*header);
   const bool is_complete = cursor.read_omap([&](std::string_view key, std::string_view value) {
     digest.add_entry(key, value);
+    ++key_count;
     return true;
   });
   return is_complete ? std::optional(digest.get_value()) : std::nullopt;
@@ -52,7 +55,9 @@ void build_digest_batches(bluestore::PgCursor& cursor, const scan::BatchRequest&
     const scan::ObjectKind kind =
         scan::classify_object(request.is_metadata_pool, key.rados_namespace, key.name).kind;
     if (key.has_locator || object->info.is_whiteout || kind == scan::ObjectKind::kUnrecognized) continue;
-    if (const std::optional<uint64_t> digest = digest_object(cursor, *object)) {
+    uint64_t key_count = 0;
+    if (const std::optional<uint64_t> digest = digest_object(cursor, *object, key_count)) {
+      if (kind == scan::ObjectKind::kDirfrag) batch.counts.dentry_count += key_count;
       const bool has_unchecked_data =
           kind >= scan::ObjectKind::kBaseInode && object->info.size > 0 && !object->info.has_data_digest;
       append_serialized(batch.records,

@@ -407,7 +407,12 @@ void ReplicaComparison::require_complete_scan() {
   if (pools_.empty() || !coordinator_.get_value(job::kScanTotalsValue)) return;
   admin::require_no_stored_refusal(job_);
   require_no_omission(job_, find_omitted_objects().descriptions);
-  const engine::RangeSet unproven_keys = wait_for_unproven_keys();
+  engine::RangeSet unproven_keys = wait_for_unproven_keys();
+  // The scan may have read a copy that was replaced or repaired before the digests were made.
+  const auto totals = deserialize<scan::ScanTotals>(coordinator_.get_value(job::kScanTotalsValue).value());
+  if (totals.dentry_count != digests_.dentry_count) {
+    for (const engine::KeyRange range : digests_.equal_keys.get_ranges()) unproven_keys.add_range(range);
+  }
   if (has_keys_of_pool(unproven_keys, job_.get_parameters().settings.metadata_pool))
     require_complete_dirfrags(coordinator_, job_, unproven_keys);
   std::vector<std::string> differences;

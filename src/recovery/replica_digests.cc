@@ -31,7 +31,9 @@ struct RangeDigest {
   int32_t osd = -1;
   uint64_t position_count = 0;
   uint64_t sum = 0;
-  NSREBUILD_FIELDS(pg_count, osd, position_count, sum)
+  uint64_t dentry_count = 0;
+  static constexpr size_t kRequiredFieldCount = 4;
+  NSREBUILD_FIELDS(pg_count, osd, position_count, sum, dentry_count)
 };
 
 constexpr Dataset<PgCopy> kDamagedCopiesDataset{"damaged_copies"};
@@ -65,6 +67,7 @@ class CopyReader {
     read_device([&](const scan::Batch& batch) {
       if (!batch.deferred_objects.empty()) return;
       RangeDigest digest{task_.pg.pg_count, task_.osd, batch.next_position - batch.first_position};
+      digest.dentry_count = batch.counts.dentry_count;
       for_each_digest(batch, [&](const scan::DigestRecord& record) { digest.sum += record.digest; });
       context_.get_output(parameters_.range_dataset).append_record(batch.first_position, digest);
     });
@@ -173,6 +176,7 @@ class DigestStages {
     if (are_shortcuts_enabled() && scan::uses_devices(paths_.path) && digest_pgs(kPgFunction) &&
         !is_pool_equal())
       digest_pgs(fmt::format("{}.retry", kPgFunction));
+    for (const auto& [range, count] : dentry_counts_) result_.dentry_count += count;
     if (is_pool_equal()) return std::move(result_);
     comparator_.require_readable_replicas(pool_.id);
     run_stage(kObjectFunction, kObjectFunction, [](const store::PgCopies&, int32_t) { return true; });
@@ -233,8 +237,11 @@ class DigestStages {
       RangeDigest& total = totals[{{range.first, range.last}, digest.osd}];
       total.position_count += digest.position_count;
       total.sum += digest.sum;
-      if (total.position_count == uint64_t{range.last} - range.first + 1)
-        sums_[{range.first, range.last}][digest.osd] = total.sum;
+      total.dentry_count += digest.dentry_count;
+      if (total.position_count != uint64_t{range.last} - range.first + 1) continue;
+      sums_[{range.first, range.last}][digest.osd] = total.sum;
+      uint64_t& dentry_count = dentry_counts_[{range.first, range.last}];
+      dentry_count = std::max(dentry_count, total.dentry_count);
     }
     return !totals.empty();
   }
@@ -280,6 +287,7 @@ class DigestStages {
   const store::PoolInfo& pool_;
   const scan::PathParameters& paths_;
   std::map<PgRange, std::map<int32_t, uint64_t>> sums_;  // Of the complete copies, by OSD.
+  std::map<PgRange, uint64_t> dentry_counts_;            // The maximum of the complete copies.
   DigestResult result_;
   bool is_metadata_pool_ = true;
 };

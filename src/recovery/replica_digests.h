@@ -44,6 +44,8 @@ struct DigestResult {
   engine::RangeSet equal_keys;
   // The replicas with a wrong checksum in their database. Their OSDs would abort in a read through librados.
   std::vector<PgCopy> damaged_copies;
+  // Like ScanTotals::dentry_count, from the largest copy of each PG whose devices were read.
+  uint64_t dentry_count = 0;
 };
 
 void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluster& cluster,

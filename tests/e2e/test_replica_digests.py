@@ -37,7 +37,8 @@ def query_pg_versions(cluster, pg_ids):
 
 def test_equal_devices_need_no_replica_read_and_no_write(start_cluster):
     cluster = start_cluster(osds=3, replicas=3, pgs=4, device_access=True)
-    create_filesystem(cluster)
+    name = create_filesystem(cluster)
+    cluster.run_tool("rados", "-p", cluster.metadata_pool, "rmomapkey", name, "sample-00001_head")
     first_object = next(cluster.open_pool(cluster.data_pool).list_objects()).key
     damage.delete_objects(cluster, [first_object], cluster.data_pool)
     cluster.stop_daemons("osd")
@@ -49,7 +50,7 @@ def test_equal_devices_need_no_replica_read_and_no_write(start_cluster):
     counters = run_plan(cluster)
     digested_count = sum(stage.get("device_digested_objects", 0) for stage in counters.values())
     assert digested_count == 3 * object_count
-    assert not {"digest_replica_objects", "select_replicas"} & set(counters)
+    assert not {"digest_replica_objects", "select_replicas", "count_replica_keys"} & set(counters)
     assert not any(stage.get("copy_reads") for stage in counters.values())
     assert query_pg_versions(cluster, pg_ids) == versions
 
