@@ -54,7 +54,11 @@ void build_digest_batches(bluestore::PgCursor& cursor, const scan::BatchRequest&
     ++batch.listed_count;
     const scan::ObjectKind kind =
         scan::classify_object(request.is_metadata_pool, key.rados_namespace, key.name).kind;
-    if (key.has_locator || object->info.is_whiteout || kind == scan::ObjectKind::kUnrecognized) continue;
+    if (key.has_locator || kind == scan::ObjectKind::kUnrecognized) continue;
+    if (object->info.is_whiteout) {
+      batch.counts.count_object(scan::Category::kSnapshotWhiteout);
+      continue;
+    }
     uint64_t key_count = 0;
     if (const std::optional<uint64_t> digest = digest_object(cursor, *object, key_count)) {
       if (kind == scan::ObjectKind::kDirfrag) batch.counts.dentry_count += key_count;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr char kPgFunction[] = "digest_replica_pgs";
 constexpr char kObjectFunction[] = "digest_replica_objects";
+constexpr char kListFunction[] = "count_primary_objects";
 constexpr char kDeviceObjectsCounter[] = "device_digested_objects";
 constexpr char kLibradosObjectsCounter[] = "librados_digested_objects";
 constexpr size_t kLibradosBatchSize = 512;
@@ -32,8 +33,9 @@ struct RangeDigest {
   uint64_t position_count = 0;
   uint64_t sum = 0;
   uint64_t dentry_count = 0;
+  uint64_t object_count = 0;  // Of the filesystem, with whiteouts.
   static constexpr size_t kRequiredFieldCount = 4;
-  NSREBUILD_FIELDS(pg_count, osd, position_count, sum, dentry_count)
+  NSREBUILD_FIELDS(pg_count, osd, position_count, sum, dentry_count, object_count)
 };
 
 constexpr Dataset<PgCopy> kDamagedCopiesDataset{"damaged_copies"};
@@ -68,8 +70,25 @@ class CopyReader {
       if (!batch.deferred_objects.empty()) return;
       RangeDigest digest{task_.pg.pg_count, task_.osd, batch.next_position - batch.first_position};
       digest.dentry_count = batch.counts.dentry_count;
-      for_each_digest(batch, [&](const scan::DigestRecord& record) { digest.sum += record.digest; });
+      digest.object_count = batch.counts.by_category[static_cast<size_t>(scan::Category::kSnapshotWhiteout)];
+      for_each_digest(batch, [&](const scan::DigestRecord& record) {
+        digest.sum += record.digest;
+        ++digest.object_count;
+      });
       context_.get_output(parameters_.range_dataset).append_record(batch.first_position, digest);
+    });
+  }
+
+  // Lists the primary's names through librados. Its RangeDigest has no sum.
+  void write_listed_counts() {
+    context_.get_store().list_objects(task_.pg.pool, store::HashRange(range_), [&](store::ListPage& page) {
+      RangeDigest digest{task_.pg.pg_count, task_.osd, page.next_position - range_.first};
+      digest.object_count = std::ranges::count_if(page.objects, [&](const store::ObjectId& object) {
+        return scan::classify_object(task_.pg.is_metadata_pool, object.rados_namespace, object.name).kind !=
+               scan::ObjectKind::kUnrecognized;
+      });
+      context_.get_output(parameters_.range_dataset).append_record(range_.first, digest);
+      return advance_range(page.next_position);
     });
   }
 
@@ -193,11 +212,13 @@ class DigestStages {
     is_metadata_pool_ = false;
     sum_digests(fmt::format("{}.pool{}", kPgFunction, pool_.id),
                 [&](const store::PgCopies& pg, int32_t) { return is_selected(pg.range); });
+    std::set<PgRange> ranges = find_incomplete_primaries();
     std::erase_if(sums_, [](const auto& entry) { return are_sums_equal(entry.second); });
+    for (const auto& [range, sums] : sums_) ranges.insert(range);
     std::set<std::string> pg_ids;
-    for (const auto& [range, sums] : sums_)
+    for (const PgRange& range : ranges)
       pg_ids.insert(store::format_pg_id(pool_.id, store::compute_pg_index(range.first, pool_.pg_count)));
-    if (pg_ids.empty() || pool_.erasure_coded) return pg_ids;
+    if (sums_.empty() || pool_.erasure_coded) return pg_ids;
     run_stage(fmt::format("{}.pool{}", kObjectFunction, pool_.id), kObjectFunction,
               std::bind_front(&DigestStages::has_sum, this));
     return pg_ids;
@@ -205,6 +226,7 @@ class DigestStages {
 
  private:
   using PgRange = std::pair<uint32_t, uint32_t>;
+  using CopyTotals = std::map<std::pair<PgRange, int32_t>, RangeDigest>;  // By PG and OSD.
   using CopyFilter = std::function<bool(const store::PgCopies&, int32_t osd)>;
 
   bool is_pool_equal() const { return result_.equal_keys.contains_range(scan::get_manifest_keys(pool_.id)); }
@@ -225,11 +247,45 @@ class DigestStages {
     return has_read_device;
   }
 
-  // Adds the selected copies to sums_, and returns likewise.
-  bool sum_digests(const std::string& name, const CopyFilter& is_selected) {
-    run_stage(name, kPgFunction, is_selected);
-    std::map<std::pair<PgRange, int32_t>, RangeDigest> totals;
-    for (auto cursor = coordinator_.open_cursor(name, {}); cursor->is_valid(); cursor->advance()) {
+  // Returns the PGs of sums_ whose primary has no sum, and lists fewer objects than a replica has. Clients
+  // will read the primary, whichever copy the scan has read.
+  std::set<PgRange> find_incomplete_primaries() {
+    std::set<PgRange> ranges;
+    const auto is_unread_primary = [&](const store::PgCopies& pg, int32_t osd) {
+      return osd == pg.osds.front() && sums_.contains({pg.range.first, pg.range.last}) && !has_sum(pg, osd);
+    };
+    if (std::ranges::none_of(comparator_.list_pg_copies(pool_.id), [&](const store::PgCopies& pg) {
+          return pg.osds.size() > 1 && is_unread_primary(pg, pg.osds.front());
+        }))
+      return ranges;
+    const std::string name = fmt::format("{}.pool{}", kListFunction, pool_.id);
+    run_stage(name, kListFunction, is_unread_primary);
+    const CopyTotals primaries = read_totals(name);
+    const auto compare_counts = [&] {
+      ranges.clear();
+      for (const auto& [copy, total] : primaries) {
+        if (is_complete(copy.first, total) && total.object_count < object_counts_[copy.first])
+          ranges.insert(copy.first);
+      }
+    };
+    compare_counts();
+    if (ranges.empty()) return ranges;
+    // The OSDs may have trimmed whiteouts before the listing, so the replicas are counted again after it.
+    sum_digests(fmt::format("{}.pool{}.retry", kPgFunction, pool_.id),
+                [&](const store::PgCopies& pg, int32_t) {
+                  return ranges.contains({pg.range.first, pg.range.last});
+                });
+    compare_counts();
+    return ranges;
+  }
+
+  static bool is_complete(PgRange range, const RangeDigest& total) {
+    return total.position_count == uint64_t{range.second} - range.first + 1;
+  }
+
+  CopyTotals read_totals(const std::string& dataset) {
+    CopyTotals totals;
+    for (auto cursor = coordinator_.open_cursor(dataset, {}); cursor->is_valid(); cursor->advance()) {
       const auto digest = deserialize<RangeDigest>(cursor->get_payload());
       const store::HashRange range = store::compute_pg_range(
           store::compute_pg_index(static_cast<uint32_t>(cursor->get_key()), digest.pg_count),
@@ -238,11 +294,24 @@ class DigestStages {
       total.position_count += digest.position_count;
       total.sum += digest.sum;
       total.dentry_count += digest.dentry_count;
-      if (total.position_count != uint64_t{range.last} - range.first + 1) continue;
-      sums_[{range.first, range.last}][digest.osd] = total.sum;
-      uint64_t& dentry_count = dentry_counts_[{range.first, range.last}];
-      dentry_count = std::max(dentry_count, total.dentry_count);
+      total.object_count += digest.object_count;
     }
+    return totals;
+  }
+
+  // Adds the selected copies to sums_, and returns whether any device was read.
+  bool sum_digests(const std::string& name, const CopyFilter& is_selected) {
+    run_stage(name, kPgFunction, is_selected);
+    const CopyTotals totals = read_totals(name);
+    std::map<PgRange, uint64_t> object_counts;
+    for (const auto& [copy, total] : totals) {
+      const auto& [range, osd] = copy;
+      if (!is_complete(range, total)) continue;
+      sums_[range][osd] = total.sum;
+      dentry_counts_[range] = std::max(dentry_counts_[range], total.dentry_count);
+      object_counts[range] = std::max(object_counts[range], total.object_count);
+    }
+    for (const auto& [range, count] : object_counts) object_counts_[range] = count;
     return !totals.empty();
   }
 
@@ -288,6 +357,7 @@ class DigestStages {
   const scan::PathParameters& paths_;
   std::map<PgRange, std::map<int32_t, uint64_t>> sums_;  // Of the complete copies, by OSD.
   std::map<PgRange, uint64_t> dentry_counts_;            // The maximum of the complete copies.
+  std::map<PgRange, uint64_t> object_counts_;            // Likewise, in the latest stage that has read any.
   DigestResult result_;
   bool is_metadata_pool_ = true;
 };
@@ -298,6 +368,9 @@ void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluste
                                    scan::DeviceClient* devices) {
   registry[kPgFunction] = [devices](engine::TaskContext& context) {
     CopyReader(context, devices).write_range_digests();
+  };
+  registry[kListFunction] = [](engine::TaskContext& context) {
+    CopyReader(context, nullptr).write_listed_counts();
   };
   registry[kObjectFunction] = [&cluster, devices](engine::TaskContext& context) {
     CopyReader(context, devices).write_object_digests(*cluster.get_replica_comparator());

@@ -59,7 +59,7 @@ using PgFilter = std::function<bool(store::HashRange pg_range)>;
 
 // Digests the selected PGs of the data pool `pool`, and returns the ids of those whose copies differ. Their
 // objects are then in kObjectDigestsDataset, unless the pool is erasure-coded. It omits the copies whose
-// devices no worker can read.
+// devices no worker can read, except that it counts the objects of such a primary.
 std::set<std::string> list_differing_pgs(engine::Coordinator& coordinator,
                                          store::ReplicaComparator& comparator, const store::PoolInfo& pool,
                                          const scan::PathParameters& paths, const PgFilter& is_selected);
