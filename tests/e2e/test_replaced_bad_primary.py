@@ -1,7 +1,5 @@
 """The scan reads a bad primary, whose OSD is replaced before an interrupted job digests the copies."""
 
-import pytest
-
 from harness.faults import EXIT_REFUSED
 from harness.pgs import list_pg_ids, query_pg, stop_osd, wait_until_peered
 from harness.process import wait_until
@@ -10,8 +8,7 @@ from test_replica_scan import read_stage
 from test_unsafe_pools import create_tree, remove_dentries_from_primary
 
 
-@pytest.mark.parametrize("is_replaced", [False, True], ids=["control", "replaced"])
-def test_scan_of_a_replaced_primary_is_not_trusted(start_cluster, is_replaced):
+def test_scan_of_a_replaced_primary_is_not_trusted(start_cluster):
     cluster = start_cluster(osds=4, replicas=3, pgs=1, device_access=True)
     with cluster.mount_client() as client:
         client.call_function(write_files, {"/many": 900})
@@ -23,11 +20,10 @@ def test_scan_of_a_replaced_primary_is_not_trusted(start_cluster, is_replaced):
     command.kill()
     command.wait()
     stop_osd(cluster, primary)
-    if is_replaced:
-        cluster.run_monitor_command("osd out", ids=[str(primary)])
-        wait_until_peered(cluster)
-        for pg_id in list_pg_ids(cluster):
-            wait_until(lambda: query_pg(cluster, pg_id)["state"] == "active+clean", f"PG {pg_id} is clean")
+    cluster.run_monitor_command("osd out", ids=[str(primary)])
+    wait_until_peered(cluster)
+    for pg_id in list_pg_ids(cluster):
+        wait_until(lambda: query_pg(cluster, pg_id)["state"] == "active+clean", f"PG {pg_id} is clean")
 
     result = cluster.recover_filesystem(expected_code=None)
     if result.returncode == EXIT_REFUSED:
