@@ -101,6 +101,7 @@ void DriverRun::load_catalog() {
   const auto lock = executor_.lock_state();
   if (!get_placement().pools.empty()) term_.scheduler.set_placement(encode_record(get_placement()));
   executor_.load_catalog();
+  visible_stages_.clear();  // Another coordinator may have rewritten the log since an earlier call.
   for (const Stage& stage : catalog_.get_stages()) {
     if (stage.is_sealed) visible_stages_.insert(stage.index);
   }
