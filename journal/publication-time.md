@@ -27,7 +27,7 @@ Its scaled batches are short, so it has always had one per task, and cannot judg
 | The first write to a dirfrag that loses and gains an inode needs no read | Counted: one read of two, for 4% of the objects |
 | The statistics run beside the commits and the check of the peered PGs, and their input is merged beside the passes | On 64 real hosts: 4.8 s between the write stages became 0 |
 | An offline repair records the versions that its writes returned | On 64 real hosts: 0.4 s instead of 2.3. Simulated: 600 operations instead of 1.15 million |
-| The first pass writes every change that inserts no primary dentry | Nothing without a fault. Simulated: it has 57% of the two passes' operations instead of 32% |
+| The first pass writes every change that inserts no primary dentry | Nothing without a fault. Simulated: it has 57% of the two passes' operations instead of 32%. For backtraces it [was undone](bug-backtrace-before-dentry.md) |
 | The manager's restart shares a Paxos round with the release of the ranks | At most one round of 1 s, by reading |
 
 Together, with 2 threads and the second rejected window below, the time from the seal to the end of the repair fell from 79.7 to 65.8 s (simulated).
@@ -52,7 +52,7 @@ A batch of 5,700 writes takes 10 to 20 s, and has no checkpoint. So a host with 
 ## A dead OSD
 
 In a long batch, an acting set without a reply for 1 s is replaced by the next, so the first pass goes on in all other PGs. The second pass and the statistics still wait until the OSD is marked down. So does a task whose
-registration, control object or input is on that OSD, and the second write of a created object. `test_publication_with_paused_osd.py` has a test of each half.
+registration, control object or input is on that OSD, and the second write of a created object. `test_publication_with_paused_osd.py` has the expected failures.
 
 ## Rejected
 

@@ -52,7 +52,8 @@ std::optional<std::string> get_value_between_passes(std::string_view omap_key, c
 
 RemovalKind classify_removal(const plan::ObjectChange& part, Side side) {
   const bool is_publication = side == &ValueChange::prior;
-  if (part.omap.empty()) return is_publication ? RemovalKind::kWhole : RemovalKind::kNone;
+  // A successor without this job's state would distrust a backtrace that precedes its dentry.
+  if (part.omap.empty()) return RemovalKind::kNone;
   if (is_publication ? part.removes_object : !part.prior_version) return RemovalKind::kWhole;
   const bool has_former_primary = std::ranges::any_of(
       part.omap, [&](const auto& entry) { return is_former_primary(entry.first, entry.second, side); });

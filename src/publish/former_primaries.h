@@ -26,8 +26,8 @@ enum class RemovalKind : uint8_t {
   kSeparate,  // The first pass only removes the former primary dentries, with an additional write.
 };
 
-// `part` may be any part of a change. A publication writes as much as it can in the first pass, which is all
-// that can proceed while a dead OSD is not yet marked down.
+// `part` may be any part of a change. A publication writes each dirfrag it can in the first pass, which is
+// all that can proceed while a dead OSD is not yet marked down.
 RemovalKind classify_removal(const plan::ObjectChange& part, Side side);
 
 // Lowers the entry count in the fnode `header` for the primary dentry `value`, so that a later job does not

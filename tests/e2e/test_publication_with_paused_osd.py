@@ -76,7 +76,7 @@ def test_repairs_in_healthy_pgs_are_written_while_an_osd_is_paused(start_cluster
     )
 
 
-def test_first_pass_writes_the_backtraces_in_healthy_pgs_while_an_osd_is_paused(start_cluster, monkeypatch):
+def test_backtraces_in_healthy_pgs_are_written_while_an_osd_is_paused(start_cluster, monkeypatch):
     """Each OSD has a host, and so one task, whose long batch has PGs with and without the paused OSD."""
     cluster = start_cluster(
         osds=OSD_COUNT, replicas=OSD_COUNT - 1, pgs=32, conf={"crush_location": "root=default host=host$id"}
@@ -105,8 +105,16 @@ def test_first_pass_writes_the_backtraces_in_healthy_pgs_while_an_osd_is_paused(
     try:
         assert count_unwritten_objects() > 100
         command.send_signal(signal.SIGCONT)
-        wait_until(lambda: count_unwritten_objects() == 0, "the healthy backtraces are written", interval=1)
+        with contextlib.suppress(TimeoutError):
+            wait_until(
+                lambda: count_unwritten_objects() == 0,
+                "the healthy backtraces are written",
+                timeout=PAUSE_TIMEOUT_SECONDS,
+                interval=1,
+            )
+        unwritten_count = count_unwritten_objects()
     finally:
         faults.lift_fault(cluster, "pause", osd_pid)
     faults.resume_until_exit(command)
     cluster.run_lab("check")
+    assert unwritten_count == 0, f"backtraces in healthy PGs waited for osd.{paused_osd}: {unwritten_count}"

@@ -121,28 +121,29 @@ TEST_F(LocalRepairTest, OnlyDirfragsThatLoseAndGainAnInodeAreRead) {
   EXPECT_TRUE(read_counts == expected_counts);
 }
 
-TEST_F(LocalRepairTest, FirstPassWritesEveryBacktraceAndNoStatistics) {
+TEST_F(LocalRepairTest, FirstPassWritesNoBacktraceAndNoStatistics) {
   spread_pools(kHostCount, 20);
   const job::RecoveryJob job = make_plan();
-  const auto changes = read_dataset(job, plan::kObjectChangesDataset);
-  std::set<store::ObjectId> insertions;
-  for (const auto& change : changes) {
-    if (!change.prior_version && !change.omap.empty()) insertions.insert(change.object);
+  std::set<store::ObjectId> unwritten_dirfrags;
+  for (const auto& change : read_dataset(job, plan::kObjectChangesDataset)) {
+    if (!change.omap.empty() &&
+        publish::classify_removal(change, &plan::ValueChange::prior) == publish::RemovalKind::kSeparate)
+      unwritten_dirfrags.insert(change.object);
   }
+  ASSERT_THAT(unwritten_dirfrags, ::testing::Not(::testing::IsEmpty()));
+  std::mutex mutex;
+  size_t early_backtrace_count = 0;
   hooked_.before_write = [&](const store::WriteRequest& request) {
-    if (insertions.contains(request.object)) throw Error("injected failure");
+    const std::lock_guard lock(mutex);
+    unwritten_dirfrags.erase(request.object);
+    if (request.object.pool != large_parameters_.data_pool) return;
+    early_backtrace_count += !unwritten_dirfrags.empty();
+    throw Error("injected failure");
   };
   expect_error(ExitCode::kFailure, "injected failure", [&] { run_request(job, RequestKind::kRepair); });
   hooked_.before_write = [](const auto&) {};
+  EXPECT_EQ(early_backtrace_count, 0);
   EXPECT_FALSE(count_tasks().contains("write_statistics"));
-  size_t backtrace_count = 0;
-  for (const auto& change : changes) {
-    if (change.object.pool != large_parameters_.data_pool) continue;
-    EXPECT_EQ(store_.read_object({.object = change.object, .xattrs = true}).xattrs["parent"],
-              change.xattrs.at("parent").planned);
-    ++backtrace_count;
-  }
-  EXPECT_GT(backtrace_count, 20);
 }
 
 TEST_F(LocalRepairTest, OfflineRepairRecordsTheVersionsOfItsObjects) {
