@@ -7,13 +7,13 @@ and listed the result as a limit. Both were wrong, and are reverted.
 
 **Cause.** Every absent object 0 in a RADOS namespace counted as possibly lost. The finding came with the loss marker, whose write makes the directory a planned one.
 
-**Fix.** The MDS does not create object 0 there, so its absence says no more than another object's. In a file with data and a further hole, it is a hole too.
-The doubt remains if it is the only absent object, or if the file has no object. It then changes nothing, and so fences nothing.
+**Fix.** The MDS does not create object 0 there, so its absence says no more than another object's. The doubt remains, but changes nothing, and so fences nothing.
+Taking it for a hole in a file with a further hole [hid a loss](bug-lost-leading-objects-in-namespace.md), and is undone.
 The marker was needed only because a client's permission check creates an empty object 0. That object now counts as absent without a marker.
 
 **Rejected.** Reporting only files without any object would miss a dense file that has lost its start. `truncate` to a larger size leaves the same dentry
 as a write whose only object is lost, so that case keeps its finding and does not get "No damage".
 
-**Cost.** The loss of object 0 of a sparse file in an otherwise intact PG has no finding, like that of any later object.
+**Cost.** A sparse file that starts with a hole keeps its finding.
 
 **Tests.** `test_lost_object_in_rados_namespace.py`, and the original workload of `test_mount.py`.

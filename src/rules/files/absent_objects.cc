@@ -121,12 +121,8 @@ std::optional<uint32_t> find_pool_gap(const PoolGaps& gaps, int64_t pool, uint32
 
 bool IncompleteFile::may_lack_first_object() const {
   if (backtrace_object != BacktraceObject::kPresent) return true;
-  if (size == 0 || !layout.custom || layout.custom->pool_namespace.empty() ||
-      evidence::contains_index(object_indexes, 0)) {
-    return false;
-  }
-  return object_indexes.empty() || evidence::count_indexes_below(object_indexes) + 1 ==
-                                       cephfs::get_object_count(evidence::expand_layout(layout), size);
+  return size > 0 && layout.custom && !layout.custom->pool_namespace.empty() &&
+         !evidence::contains_index(object_indexes, 0);
 }
 
 std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence,

@@ -67,8 +67,8 @@ struct IncompleteFile {
   NSREBUILD_FIELDS(layout, size, object_indexes, backtrace_object, dentry, has_loss_marker,
                    is_first_object_recreated, purge_trace, links)
 
-  // In a RADOS namespace, the object with the backtrace says nothing about the data's object 0. That one is a
-  // hole like any other if the file has both data and a further hole.
+  // In a RADOS namespace, the object with the backtrace says nothing about the data's object 0. Neither do
+  // further absent objects, which may be lost too.
   bool may_lack_first_object() const;
 
   // A file without contents in objects has nothing to lose but its name.
