@@ -10,8 +10,8 @@ namespace {
 
 using Sign = ForeignJournalCheck::Sign;
 
-std::string get_sign_maximum(cephfs::Rank rank, Sign sign) {
-  return fmt::format("journal_origin/{}/{}", rank, static_cast<int>(sign));
+std::string get_sign_maximum(cephfs::Rank rank, Sign sign, int64_t pool) {
+  return fmt::format("journal_origin/{}/{}/{}", rank, static_cast<int>(sign), pool);
 }
 
 }  // namespace
@@ -20,7 +20,9 @@ void ForeignJournalCheck::check_inode(const evidence::InodeEvidence& evidence) {
   if (!evidence.journal_primary) return;
   const cephfs::Rank rank = evidence.journal_primary->rank;
   const evidence::InodeSummary& journaled = evidence.journal_primary->summary;
-  if (journaled.layout.pool >= 0 && journaled.layout.pool != settings_.metadata_pool) {
+  if (settings_.detached_pools.contains(journaled.layout.pool)) {
+    report_sign(rank, Sign::kDetachedPool, journaled.layout.pool);
+  } else if (journaled.layout.pool >= 0 && journaled.layout.pool != settings_.metadata_pool) {
     report_sign(rank, absl::c_linear_search(settings_.data_pools, journaled.layout.pool) ? Sign::kOwnPool
                                                                                          : Sign::kOtherPool);
   }
@@ -31,16 +33,25 @@ void ForeignJournalCheck::check_inode(const evidence::InodeEvidence& evidence) {
   }
 }
 
-void ForeignJournalCheck::report_sign(cephfs::Rank rank, Sign sign) {
-  if (reported_signs_.emplace(rank, sign).second) context_.raise_maximum(get_sign_maximum(rank, sign), 1);
+void ForeignJournalCheck::report_sign(cephfs::Rank rank, Sign sign, int64_t pool) {
+  if (reported_signs_.emplace(rank, sign, pool).second)
+    context_.raise_maximum(get_sign_maximum(rank, sign, pool), 1);
 }
 
-void require_no_foreign_journal(const engine::StageResult& resolved, const evidence::Settings& settings) {
+void require_no_foreign_journal(const engine::StageResult& resolved, const evidence::Settings& settings,
+                                const PoolOwners& pool_owners) {
   for (const cephfs::Rank rank : settings.ranks) {
-    const auto has_sign = [&](Sign sign) {
-      return get_count(resolved.maxima, get_sign_maximum(rank, sign)) > 0;
+    const auto has_sign = [&](Sign sign, int64_t pool = ForeignJournalCheck::kNoPool) {
+      return get_count(resolved.maxima, get_sign_maximum(rank, sign, pool)) > 0;
     };
-    if (has_sign(Sign::kOwnPool) || !has_sign(Sign::kOtherPool) || !has_sign(Sign::kOtherBirthTime)) continue;
+    bool has_own_pool = has_sign(Sign::kOwnPool);
+    bool has_other_pool = has_sign(Sign::kOtherPool);
+    for (const auto& [pool, name] : settings.detached_pools) {
+      if (!has_sign(Sign::kDetachedPool, pool)) continue;
+      const auto owner = pool_owners.find(pool);
+      (owner == pool_owners.end() || owner->second.may_be_former_name ? has_own_pool : has_other_pool) = true;
+    }
+    if (has_own_pool || !has_other_pool || !has_sign(Sign::kOtherBirthTime)) continue;
     throw Error(
         fmt::format(
             "the journal of rank {0} is that of another filesystem: its inodes use no data pool of '{1}', "

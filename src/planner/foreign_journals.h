@@ -3,18 +3,21 @@
 #pragma once
 
 #include <set>
+#include <tuple>
 
 #include "engine/stage.h"
 #include "engine/task.h"
 #include "evidence/inode_evidence.h"
 #include "evidence/settings.h"
+#include "planner/detached_pool_refusal.h"
 
 namespace nsrebuild::planner {
 
 // For resolve_inodes. It reports through the stage's maxima.
 class ForeignJournalCheck {
  public:
-  enum class Sign : uint8_t { kOwnPool, kOtherPool, kOtherBirthTime };
+  enum class Sign : uint8_t { kOwnPool, kOtherPool, kOtherBirthTime, kDetachedPool };
+  static constexpr int64_t kNoPool = -1;  // Only kDetachedPool is reported per pool.
 
   ForeignJournalCheck(engine::TaskContext& context, const evidence::Settings& settings)
       : context_(context), settings_(settings) {}
@@ -22,15 +25,17 @@ class ForeignJournalCheck {
   void check_inode(const evidence::InodeEvidence& evidence);
 
  private:
-  void report_sign(cephfs::Rank rank, Sign sign);
+  void report_sign(cephfs::Rank rank, Sign sign, int64_t pool = kNoPool);
 
   engine::TaskContext& context_;
   const evidence::Settings& settings_;
-  std::set<std::pair<cephfs::Rank, Sign>> reported_signs_;
+  std::set<std::tuple<cephfs::Rank, Sign, int64_t>> reported_signs_;
 };
 
 // Throws Error(kRefused) if a journal's layouts name only other pools than the data pools, and one of its
 // inodes has another btime than the stored one. A removed pool or a changed btime explains only one of these.
-void require_no_foreign_journal(const engine::StageResult& resolved, const evidence::Settings& settings);
+// A detached pool counts as a data pool unless `pool_owners` gives it to another existing filesystem.
+void require_no_foreign_journal(const engine::StageResult& resolved, const evidence::Settings& settings,
+                                const PoolOwners& pool_owners);
 
 }  // namespace nsrebuild::planner
