@@ -16,3 +16,5 @@ Both times are copies of fnodes' fields, so no clocks are compared.
 **Cost.** The journals' boundaries are read only by a task that finds a newer dirfrag.
 
 **Test.** `test_verdict_of_older_journal.py`.
+
+**Still open.** One mtime in the future fixes the rctime of every ancestor, which hides the later work: `test_older_journal_with_future_mtime.py`, by a tester, is an expected failure.

@@ -4,8 +4,9 @@ import time
 
 import pytest
 
+from harness import damage
 from harness.findings import list_path_findings
-from harness.objects import format_object_name
+from harness.objects import format_object_name, read_object
 from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
 from test_snapshot_access import OWNER_UID
 
@@ -49,3 +50,27 @@ def test_appended_bytes_survive_the_next_append(start_cluster, is_scrubbed):
         client.write_file("/log", b"new", client.lstat("/log").st_size)
     contents = [entry.content for entry in cluster.snapshot_tree().values() if entry.content]
     assert any(b"two" in content for content in contents), f"no file has the appended bytes: {contents}"
+
+
+def test_append_is_restored_after_a_rollback_of_the_journal(start_cluster):
+    """Only the journal has changed since the flush, so this equals a rollback of the metadata pool."""
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
+    with cluster.mount_client() as client:
+        client.write_file("/log", b"one")
+        object_name = format_object_name(client.get_inode("/log"))
+    cluster.flush_journals()
+    pool = cluster.open_pool(cluster.metadata_pool)
+    older_objects = {name: read_object(pool, name) for name in damage.list_journal_objects(cluster, 0)}
+    time.sleep(2)  # The append must be in a later second than the stored ctime.
+    with cluster.mount_client() as client:
+        client.write_file("/log", b"two", 3)
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    for name, data in older_objects.items():
+        pool.write_full(name, data)
+    deep_scrub_object(cluster, cluster.data_pool, object_name)
+
+    cluster.recover_filesystem()
+
+    content = cluster.snapshot_tree()["/log"].content
+    assert content == b"onetwo", f"the append stays beyond the file's size: {content}"

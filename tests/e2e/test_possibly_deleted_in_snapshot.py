@@ -68,3 +68,33 @@ def test_snapshot_from_after_the_move_is_restricted(start_cluster):
             "0o700",
             "0o700",
         ]
+
+
+def test_earlier_snapshot_keeps_the_mode_of_a_hard_linked_file(start_cluster):
+    cluster = start_cluster(device_access=True)
+    with cluster.mount_client() as client:
+        client.make_directories("/site/public")
+        client.make_directories("/site/archive")
+        client.write_file("/site/public/table", b"records")
+        client.link("/site/public/table", "/site/link")
+        client.write_file("/site/public/other")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.write_file("/site/public/table", b"changed")
+    with cluster.mount_client() as client:
+        client.mkdir("/site/.snap/nightly", 0o755)
+    name = damage.list_journal_objects(cluster, 0)[-1]
+    offset = len(read_object(cluster.open_pool(cluster.metadata_pool), name))
+    with cluster.mount_client() as client:
+        client.rename("/site/public/table", "/site/archive/table")
+        client.chmod("/site/public/other", 0o640)
+    cluster.run_mds_command(0, "flush_path", path="/site/public/other")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.overwrite_object(cluster, name, offset)
+
+    cluster.recover_filesystem()
+
+    with cluster.mount_client() as client:
+        mode = stat.S_IMODE(client.lstat("/site/.snap/nightly/public/table").st_mode)
+    assert oct(mode) == "0o644", "the hard-linked file is restricted in the earlier snapshot"
