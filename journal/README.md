@@ -189,11 +189,11 @@ the time at which they were written, and the [manual](../README.md) describes th
 [erasure-coded-full-object](bug-erasure-coded-full-object.md), [erasure-coded-last-object](bug-erasure-coded-last-object.md),
 [erasure-coded-overwrite](bug-erasure-coded-overwrite.md), [explicit-mtime-of-open-file](bug-explicit-mtime-of-open-file.md),
 [finished-truncation](bug-finished-truncation.md), [hidden-truncate-sequence](bug-hidden-truncate-sequence.md), [leftover-objects](bug-leftover-objects.md),
-[lost-inline-data](bug-lost-inline-data.md), [open-file-mtime](bug-open-file-mtime.md), [probed-object-in-namespace](bug-probed-object-in-namespace.md),
-[rebuilt-size-after-truncation](bug-rebuilt-size-after-truncation.md), [recreated-first-object](bug-recreated-first-object.md),
-[sparse-file-in-namespace](bug-sparse-file-in-namespace.md), [stray-truncation](bug-stray-truncation.md), [unreported-absent-objects](bug-unreported-absent-objects.md),
-[whiteout-truncate-sequence](bug-whiteout-truncate-sequence.md), [writes-after-rebuilt-size](bug-writes-after-rebuilt-size.md),
-[xattr-write-before-failed-start](bug-xattr-write-before-failed-start.md)
+[lost-inline-data](bug-lost-inline-data.md), [lost-leading-objects-in-namespace](bug-lost-leading-objects-in-namespace.md), [open-file-mtime](bug-open-file-mtime.md),
+[probed-object-in-namespace](bug-probed-object-in-namespace.md), [rebuilt-size-after-truncation](bug-rebuilt-size-after-truncation.md),
+[recreated-first-object](bug-recreated-first-object.md), [sparse-file-in-namespace](bug-sparse-file-in-namespace.md), [stray-truncation](bug-stray-truncation.md),
+[unreported-absent-objects](bug-unreported-absent-objects.md), [whiteout-truncate-sequence](bug-whiteout-truncate-sequence.md),
+[writes-after-rebuilt-size](bug-writes-after-rebuilt-size.md), [xattr-write-before-failed-start](bug-xattr-write-before-failed-start.md)
 
 ### Layouts, pools and foreign objects
 
@@ -212,8 +212,8 @@ the time at which they were written, and the [manual](../README.md) describes th
 [journal-expire-position](bug-journal-expire-position.md), [journal-header-object-size](bug-journal-header-object-size.md),
 [journal-in-backup-inode](bug-journal-in-backup-inode.md), [journal-of-other-filesystem](bug-journal-of-other-filesystem.md),
 [leftovers-of-journal-reset](bug-leftovers-of-journal-reset.md), [overwritten-journal-tail](bug-overwritten-journal-tail.md),
-[queued-purge-of-inactive-rank](bug-queued-purge-of-inactive-rank.md), [rank-stopped-by-reset](bug-rank-stopped-by-reset.md),
-[reset-after-rmdir](bug-reset-after-rmdir.md), [reverted-journal-after-undo](bug-reverted-journal-after-undo.md),
+[own-journal-refused](bug-own-journal-refused.md), [queued-purge-of-inactive-rank](bug-queued-purge-of-inactive-rank.md),
+[rank-stopped-by-reset](bug-rank-stopped-by-reset.md), [reset-after-rmdir](bug-reset-after-rmdir.md), [reverted-journal-after-undo](bug-reverted-journal-after-undo.md),
 [rewrite-after-journal-reset](bug-rewrite-after-journal-reset.md), [spliced-journal](bug-spliced-journal.md)
 
 ### Memory and time
@@ -230,9 +230,11 @@ the time at which they were written, and the [manual](../README.md) describes th
 [damaged-primary-table](bug-damaged-primary-table.md), [damaged-replica-table](bug-damaged-replica-table.md), [descriptor-limit](bug-descriptor-limit.md),
 [hard-descriptor-limit](bug-hard-descriptor-limit.md), [late-manager-reply](bug-late-manager-reply.md), [manager-tick](bug-manager-tick.md),
 [outdated-osd-map](bug-outdated-osd-map.md), [overwritten-class-file](bug-overwritten-class-file.md), [partly-cut-off-coordinator](bug-partly-cut-off-coordinator.md),
-[pg-split-during-scan](bug-pg-split-during-scan.md), [reads-without-deadline](bug-reads-without-deadline.md), [replica-data](bug-replica-data.md),
-[replica-read-abort](bug-replica-read-abort.md), [slow-manager-statistics](bug-slow-manager-statistics.md), [small-max-write-size](bug-small-max-write-size.md),
-[unchanged-bad-copy](bug-unchanged-bad-copy.md), [unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md), [unreachable-monitor](bug-unreachable-monitor.md),
+[pg-split-during-scan](bug-pg-split-during-scan.md), [primary-behind-scanned-replica](bug-primary-behind-scanned-replica.md),
+[reads-without-deadline](bug-reads-without-deadline.md), [replaced-bad-primary](bug-replaced-bad-primary.md), [replica-data](bug-replica-data.md),
+[replica-digest-memory](bug-replica-digest-memory.md), [replica-read-abort](bug-replica-read-abort.md), [slow-manager-statistics](bug-slow-manager-statistics.md),
+[small-max-write-size](bug-small-max-write-size.md), [unchanged-bad-copy](bug-unchanged-bad-copy.md), [stale-visible-stages](bug-stale-visible-stages.md), [uncounted-replica](bug-uncounted-replica.md),
+[unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md), [unreachable-monitor](bug-unreachable-monitor.md),
 [unread-copy-overwritten](bug-unread-copy-overwritten.md), [wait-after-recreated-pg](bug-wait-after-recreated-pg.md), [write-size](bug-write-size.md)
 
 ### Fencing, outside writes and reopening
@@ -249,12 +251,12 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ### Replaced jobs and earlier plans
 
-[damage-hidden-by-repair](bug-damage-hidden-by-repair.md), [earlier-plans](bug-earlier-plans.md),
+[backtrace-before-dentry](bug-backtrace-before-dentry.md), [damage-hidden-by-repair](bug-damage-hidden-by-repair.md), [earlier-plans](bug-earlier-plans.md),
 [former-stray-after-interrupted-publication](bug-former-stray-after-interrupted-publication.md), [kept-inferred-owners](bug-kept-inferred-owners.md),
 [kept-repair-ended-the-incident](bug-kept-repair-ended-the-incident.md), [old-journal-after-replacement](bug-old-journal-after-replacement.md),
 [options-of-earlier-release](bug-options-of-earlier-release.md), [owner-set-after-inference](bug-owner-set-after-inference.md),
 [partial-purge-after-restart](bug-partial-purge-after-restart.md), [partial-snapshot-repair](bug-partial-snapshot-repair.md),
-[plan-of-earlier-build](bug-plan-of-earlier-build.md), [queued-purge-after-restart](bug-queued-purge-after-restart.md),
+[partly-restored-pg](bug-partly-restored-pg.md), [plan-of-earlier-build](bug-plan-of-earlier-build.md), [queued-purge-after-restart](bug-queued-purge-after-restart.md),
 [queued-purge-with-unpublished-directory](bug-queued-purge-with-unpublished-directory.md), [reads-for-inherited-findings](bug-reads-for-inherited-findings.md),
 [refusal-converts-job](bug-refusal-converts-job.md), [stale-job-drops-options](bug-stale-job-drops-options.md), [tied-dentries](bug-tied-dentries.md),
 [undone-damage-after-replacement](bug-undone-damage-after-replacement.md), [unswitched-writes](bug-unswitched-writes.md), [upgraded-agent](bug-upgraded-agent.md)

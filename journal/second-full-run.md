@@ -134,6 +134,11 @@ Five agents were killed and five paused, and two coordinators were killed. One h
 
 After the failed OSD's replacement and 91 s of backfill, the reopening took 14.3 s, of which 4.4 s compared that OSD's PGs. It had taken 482 s.
 
+### Later fixes
+
+These runs precede the fixes of what [the testers](testers-of-the-fixes.md#the-speed-changes-and-the-second-fixes) then found, and were not repeated at this size. Two of those add time under faults:
+[backtraces are in the second pass again](bug-backtrace-before-dentry.md), so they wait for a dead OSD, and a dead agent's OSD [lists the PGs](bug-primary-behind-scanned-replica.md) that were scanned from replicas.
+
 ### What stands in the way
 
 | Seconds | Cause, and its measurement | What would remove it |
