@@ -162,6 +162,24 @@ With 25.8 million objects and `--seed 2701`, on two clusters. These are single r
 
 **The first bug fixes cost 11 to 17 s there, about a tenth.** Most of it was outside any stage, where the coordinator queried the PGs' counters.
 
+### With the later fixes
+
+A third cluster had `--seed 2703` and 466e76f8. Its hosts were slower: generation took 903 s, against 340 and 411 s.
+
+| Build, in order | Seconds | Checked by |
+|---|---|---|
+| 0.4.0 | 545, invalid | By mistake it began during the generation. Its first attempt was refused |
+| 466e76f8 | 123.3 | The whole ground truth, with no violation |
+| 0.4.0 | 179.6 | `verify` |
+| 466e76f8 | 109.9 | The same digest as before |
+
+So this is 61% and 69% of 0.4.0's time, and the three alternations were not completed.
+
+- **A bad copy.** One dentry was removed from a primary's copy. `recover` refused after 54 s, and named the object and its PG. The runbook's repair waited until the lab's `osd_max_scrubs = 0` had been raised; a `--restart` before that was refused again.
+  `recover --restart` then gave the same digest in 99 s.
+- **A pin below a cycle.** On the reopened filesystem, the history of `test_cycle_before_cut.py` was repeated with four overwritten journals. `recover` ended with 0 after 35 s, and cut the cycle into lost+found.
+  **Its 41 files were not confirmed:** the walk and scrub of `lost+found/cycle`, which also has the generator's cycles, had not ended when the script's 170 s were over. The cause was not examined.
+
 ## One host
 
 On 32 idle cores with 2 million objects and three alternated runs, 424de44d took 5.19 s (5.14 to 5.40), and 0.4.0 4.74 s (4.66 to 4.90). **So one host is 9% slower.** Before the first stage it is 0.3 s slower, which was not profiled.
