@@ -17,6 +17,13 @@ using Json = nlohmann::ordered_json;
 constexpr std::string_view kTemplate = kReportTemplate;
 constexpr std::string_view kDataMarker = "REPORT_DATA";
 constexpr size_t kRowsPerScript = 2000;
+constexpr std::string_view kRowsStart = R"(<script class="rows" type="application/json">[)";
+constexpr std::string_view kRowsEnd = "]</script>\n";
+
+// No name can end the script element, and the page inserts names only as text nodes.
+std::string format_script_json(const Json& value) {
+  return absl::StrReplaceAll(value.dump(-1, ' ', false, Json::error_handler_t::replace), {{"<", "\\u003c"}});
+}
 
 Json make_path_json(const std::optional<std::string>& path) { return path ? Json(*path) : Json(); }
 
@@ -24,14 +31,7 @@ Json make_path_json(const std::optional<std::string>& path) { return path ? Json
 
 PageWriter::PageWriter(std::ostream& html, uint64_t max_finding_count)
     : html_(html), max_finding_count_(max_finding_count) {
-  html_ << kTemplate.substr(0, kTemplate.find(kDataMarker));
-}
-
-// No name can end the script element, and the page inserts names only as text nodes.
-void PageWriter::write_script(std::string_view attribute, const Json& value) {
-  html_ << "<script " << attribute << " type=\"application/json\">"
-        << absl::StrReplaceAll(value.dump(-1, ' ', false, Json::error_handler_t::replace), {{"<", "\\u003c"}})
-        << "</script>\n";
+  html_ << kTemplate.substr(0, kTemplate.find(kDataMarker)) << kRowsStart;
 }
 
 // readEntries in report.html reads these arrays.
@@ -79,12 +79,13 @@ void PageWriter::write_row(const ReportRow& row) {
                           finding != audit::Finding::kMoved;
   // Without its subtrees, the page would call their paths unaffected.
   if (!row.record.lost_changes && ++(is_routine ? routine_count_ : other_count_) > max_finding_count_) return;
-  rows_.push_back(make_row_json(row));
-  if (rows_.size() == kRowsPerScript) write_script("class=\"rows\"", std::exchange(rows_, Json::array()));
+  if (row_count_ % kRowsPerScript != 0) html_ << ',';
+  html_ << format_script_json(make_row_json(row));
+  if (++row_count_ % kRowsPerScript == 0) html_ << kRowsEnd << kRowsStart;
 }
 
 void PageWriter::finish_page(Json page) {
-  write_script("class=\"rows\"", rows_);
+  html_ << kRowsEnd;
   Json& findings = page["findings"] = Json::array();
   for (const audit::FindingInfo& info : audit::list_findings()) {
     findings.push_back({{"code", info.code},
@@ -102,8 +103,8 @@ void PageWriter::finish_page(Json page) {
   }
   Json& origins = page["origins"] = Json::array();
   for (const auto& [text, index] : origin_indexes_) origins[index] = Json::parse(text);
-  write_script("id=\"data\"", page);
-  html_ << kTemplate.substr(kTemplate.find(kDataMarker) + kDataMarker.size());
+  html_ << R"(<script id="data" type="application/json">)" << format_script_json(page) << "</script>\n"
+        << kTemplate.substr(kTemplate.find(kDataMarker) + kDataMarker.size());
 }
 
 }  // namespace nsrebuild::report

@@ -22,12 +22,11 @@ class PageWriter {
   void finish_page(nlohmann::ordered_json page);
 
  private:
-  void write_script(std::string_view attribute, const nlohmann::ordered_json& value);
   nlohmann::ordered_json make_row_json(const ReportRow& row);
 
   std::ostream& html_;
   uint64_t max_finding_count_;
-  nlohmann::ordered_json rows_ = nlohmann::ordered_json::array();  // Those that are not written yet.
+  uint64_t row_count_ = 0;
   std::map<audit::Finding, uint64_t> finding_counts_;
   uint64_t routine_count_ = 0;
   uint64_t other_count_ = 0;

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <deque>
 #include <fstream>
 
+#include "base/descriptor_limit.h"
 #include "base/text.h"
 #include "report/account_names.h"
 #include "report/csv_report.h"
@@ -17,8 +17,12 @@ namespace {
 using Json = nlohmann::ordered_json;
 namespace fs = std::filesystem;
 
-// Each report has three open files. Further reports take another pass over the records.
-constexpr size_t kReportsPerPass = 250;
+// Each report has three open files with their buffers. Further reports take another pass over the records.
+size_t get_reports_per_pass() {
+  constexpr rlim_t kMaxReportCount = 5000;
+  // The other quarter of the descriptors is for the connections to the OSDs.
+  return std::clamp<rlim_t>(raise_descriptor_limit() / 4, 1, kMaxReportCount);
+}
 
 void require_written(std::ofstream& file, const fs::path& path) {
   if (!file.flush()) throw fmt::system_error(errno, "cannot write {}", path.string());
@@ -159,14 +163,23 @@ ReportResult write_reports(const ReportRequest& request) {
     for (const Audience audience : audiences)
       require_other_files(name_files(request.html_path, audience), *request.input_path);
   }
-  for (auto audience = audiences.begin(); audience != audiences.end();) {
-    std::deque<OpenReport> reports;
-    for (; audience != audiences.end() && reports.size() < kReportsPerPass; ++audience)
-      reports.emplace_back(context, name_files(request.html_path, *audience));
+  const size_t reports_per_pass = get_reports_per_pass();
+  const RowSelector everyone(context, {Audience::kEveryone});
+  for (auto next = audiences.begin(); next != audiences.end();) {
+    std::map<Audience, OpenReport> reports;
+    for (; next != audiences.end() && reports.size() < reports_per_pass; ++next)
+      reports.try_emplace(*next, context, name_files(request.html_path, *next));
     request.for_each_record({}, [&](const rules::AuditRecord& record) {
-      for (OpenReport& report : reports) report.add_record(record);
+      if (request.audience_kind == Audience::kUnrestricted || everyone.is_shared_record(record)) {
+        for (auto& [audience, report] : reports) report.add_record(record);
+        return;
+      }
+      for (const Audience audience : list_candidate_audiences(record, request.audience_kind, context)) {
+        if (const auto found = reports.find(audience); found != reports.end())
+          found->second.add_record(record);
+      }
     });
-    for (OpenReport& report : reports) result.reports.push_back(report.finish_report(request));
+    for (auto& [audience, report] : reports) result.reports.push_back(report.finish_report(request));
   }
   return result;
 }

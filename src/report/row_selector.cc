@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <dirent.h>
 
+#include <charconv>
+
 #include "base/path.h"
 #include "base/text.h"
 
@@ -36,16 +38,28 @@ std::string_view get_affected_directory(std::string_view path) {
   return end == std::string_view::npos ? path : path.substr(0, std::max<size_t>(end, 1));
 }
 
+bool starts_with_inode(std::string_view path) {
+  cephfs::InodeNumber inode = 0;
+  const std::string_view digits = path.substr(0, path.find_first_of("./"));
+  return std::from_chars(digits.begin(), digits.end(), inode, 16).ptr == digits.end() &&
+         cephfs::is_regular_inode(inode);
+}
+
 // Whether the path in lost+found has no names besides the last ones of the previous path.
 bool repeats_previous_names(const AuditRecord& record) {
   if (!is_lost_found_path(record.path)) return false;
-  // The path is /lost+found/<finding code>/<bucket>/<inode>[.<name>][/<name>...].
+  // The path is /lost+found/<finding code>/<bucket>[/<bucket>...]/<inode>[.<name>][/<name>...].
   constexpr size_t kEntryIndex = 4;
   const std::vector<std::string> parts = absl::StrSplit(record.path, absl::MaxSplits('/', kEntryIndex));
   if (parts.size() <= kEntryIndex) return true;
-  const size_t inode_end = parts[kEntryIndex].find_first_of("./");
-  return inode_end == std::string::npos ||
-         record.previous_path.ends_with("/" + parts[kEntryIndex].substr(inode_end + 1));
+  for (std::string entry = parts[kEntryIndex];;) {
+    const size_t inode_end = entry.find_first_of("./");
+    if (inode_end == std::string::npos) return true;
+    const bool may_be_bucket = entry[inode_end] == '/';
+    entry.erase(0, inode_end + 1);
+    if (record.previous_path.ends_with("/" + entry)) return true;
+    if (!may_be_bucket || !starts_with_inode(entry)) return false;
+  }
 }
 
 // No user knows a path in an MDS's private directory.
@@ -116,6 +130,10 @@ bool RowSelector::affects_scope(const AuditRecord& record) const {
 
 bool RowSelector::is_public_context(const AuditRecord& record) const {
   return (is_reader(record.readers) || record.readers.is_public) && affects_scope(record);
+}
+
+bool RowSelector::is_shared_record(const AuditRecord& record) const {
+  return (record.lost_changes || record.readers.is_public) && affects_scope(record);
 }
 
 // Returns nullopt unless a hint ties the file to this report.

@@ -44,6 +44,8 @@ class RowSelector {
   std::vector<ReportRow> list_enclosing_rows() const;
   // Whether `record` is in the report for its own sake, and not because it affects those that are.
   bool is_own_record(const rules::AuditRecord& record) const;
+  // Whether `record` can change the report of an audience that none of its readers names.
+  bool is_shared_record(const rules::AuditRecord& record) const;
 
  private:
   bool is_reader(const rules::PathReaders& readers) const;

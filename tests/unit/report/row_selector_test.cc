@@ -58,6 +58,12 @@ TEST(RowSelectorTest, PathBelowALostFoundEntryIsShownOnlyIfThePreviousPathHasAll
   EXPECT_TRUE(is_path_shown("/lost+found/cycle/1/2a.runs/one"));
   EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/2a.secret/one"));
   EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/2a.runs/secret/one"));
+  // Above 10 million entries, buckets are nested.
+  EXPECT_TRUE(is_path_shown("/lost+found/cycle/1/10000000002/1000000002a"));
+  EXPECT_TRUE(is_path_shown("/lost+found/cycle/1/10000000002/10000000003/1000000002a.runs/one"));
+  EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/10000000002/1000000002a.secret/one"));
+  EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/1000000002a/cafe/one"));
+  EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/1000000002a.secret/1000000002b.one"));
   EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/2a/secret"));
   EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/2a/secret.one"));
 }
