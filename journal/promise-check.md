@@ -272,6 +272,12 @@ The five tests of `make test` took 275 to 343, 177 to 211, 178 to 190, 121 to 17
 | The harness waits for peering, ceph-mgr and a later second, 3438b033; pidfd, 3ae405f0; two setup timeouts, 40882f8e | As strict. Only preconditions changed. No test now mounts within the second of `fs fail` |
 | The check waits for a killed daemon's exit before it restarts it, f4c584b0 | As strict. The faults and assertions are the same |
 
+## Hard links, snapshots and strays
+
+The checks of stored bytes model only the generated namespace. Teaching them snapshots would have repeated the feature workload's oracle, so `test_promises_after_crash.py` joins the two.
+A stock MDS writes the filesystem on three replicas, and crashes. After the damage, each round interrupts a publication, replaces that job and completes its successor, while commands, agents and OSDs fail.
+Every job must store the reference's bytes and audit log, and the oracle compares the last one's head and snapshots with the history. No mount runs in these rounds, since the clients' checks do not model hard links.
+
 ## Rounds
 
 | Round | Steps |

@@ -28,6 +28,7 @@ REQUIRED_EVENTS = {
         ("served_tree", {}),
         ("cleanup", {}),
     ],
+    "crash": [("snapshot", {"label": "planned"}), ("audit", {"moment": "after the first write"})],
     "backup": [("user_call", {}), ("site_tree", {"label": "restored"}), ("usability", {})],
 }
 

@@ -93,6 +93,9 @@ class RecoveryWorkload(Workload):
     def __init__(self, options):
         super().__init__(options)
         self._damaged_dump = {}
+        self._mounts = []
+        filesystem = self._cluster.run_monitor_command("fs ls")[0]
+        self._pool_names = [filesystem["metadata_pool"], *filesystem["data_pools"]]
 
     def _prepare_rounds(self):
         """A later first round starts from the state that the skipped rounds would have left."""
@@ -111,8 +114,7 @@ class RecoveryWorkload(Workload):
 
     def _dump_pools(self):
         """Returns {key: content} and a digest of the objects' versions."""
-        pools = self._cluster.metadata_pool, self._cluster.data_pool
-        output = self._cluster.run_until_success(BUILD_DIRECTORY / "dump-pools", *pools)
+        output = self._cluster.run_until_success(BUILD_DIRECTORY / "dump-pools", *self._pool_names)
         rows = sorted(line.split("\t") for line in output.splitlines())
         versions = hashlib.sha256(repr([row[:2] for row in rows]).encode()).hexdigest()
         return {key: content for key, _, content in rows}, versions
@@ -180,7 +182,9 @@ class RecoveryWorkload(Workload):
         self._damaged = parse_dump(self._damaged_dump)
         targets_path = self._write_targets([{"path": path} for path in self._damaged.directory_paths])
         MountWithClient(self._cluster, self._log, targets_path, "list-once").stop_process()
+        self._run_reference_job()
 
+    def _run_reference_job(self):
         self._operator.complete_command(REPAIR_COMMAND)
         self._repaired = parse_dump(self._record_result())
         self._log.add_event("findings", blob=self._log.store_blob(read_findings(self._cluster)))
@@ -314,7 +318,8 @@ class RecoveryWorkload(Workload):
     def _restart_job(self):
         with self._inject_faults():
             self._operator.attempt_command(RESTART_COMMAND, self._choose_fault(["rollback"], kind="kill"))
-        self._mounts[0].restart_process()
+        for mount in self._mounts[:1]:
+            mount.restart_process()
         self._start_workers(self._options.max_ops)
         with self._inject_faults():
             self._operator.complete_command(RESTART_COMMAND)
