@@ -46,7 +46,7 @@ scale-test: test-programs
 	build/scale-tests
 
 e2e-test: test-programs
-	tests/run-e2e --durations=20
+	tests/run-e2e --durations=20 $(E2E_OPTIONS)
 
 package: configure-build
 	$(NINJA) packages

@@ -35,7 +35,7 @@ def pytest_addoption(parser):
     parser.addoption(
         "--device-access",
         action="store_true",
-        help="let every test read the OSDs' devices (default: only those that ask for it)",
+        help="read the OSDs' devices unless a test sets device_access=False (default: only with True)",
     )
     parser.addoption(
         "--keep-failed",
@@ -145,10 +145,9 @@ def start_cluster(request):
             cluster.destroy_cluster(keep_directory)
         assert not crashes, "\n".join(crashes)
 
-    def create_cluster(device_access=False, **parameters):
+    def create_cluster(device_access=request.config.getoption("device_access"), **parameters):
         cluster = Cluster(**parameters)
-        # Many tests inject faults into reads through librados, which a scan of the devices would not meet.
-        if not device_access and not request.config.getoption("device_access"):
+        if not device_access:
             cluster.environment["NSREBUILD_DISABLE_DEVICE_ACCESS"] = "1"
         print(f"cluster directory: {cluster.directory}")
         request.addfinalizer(lambda: destroy_cluster(cluster))

@@ -20,7 +20,7 @@ LABEL_VERSION_OFFSET = len("bluestore block device\n") + 37
 @pytest.fixture
 def cluster(start_cluster):
     """Each OSD has a CRUSH host of its own."""
-    cluster = start_cluster(osds=OSD_COUNT, replicas=2, pgs=8, cephx=True)
+    cluster = start_cluster(osds=OSD_COUNT, replicas=2, pgs=8, cephx=True, device_access=False)
     for osd in range(OSD_COUNT):
         location = ["root=default", f"host=host{osd}"]
         cluster.run_monitor_command("osd crush set", id=osd, weight=1.0, args=location)

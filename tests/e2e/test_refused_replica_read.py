@@ -27,7 +27,7 @@ def create_state_pool(cluster, excluded_osd):
 
 
 def test_sigint_pauses_the_comparison_of_replicas(start_cluster):
-    cluster = start_cluster(osds=OSD_COUNT, replicas=2, pgs=1)
+    cluster = start_cluster(osds=OSD_COUNT, replicas=2, pgs=1, device_access=False)
     damage.delete_dirfrags(cluster, create_tree(cluster)["/home"].inode)
     primary = cluster.run_monitor_command("osd map", pool=cluster.metadata_pool, object="any")["acting"][0]
     create_state_pool(cluster, primary)

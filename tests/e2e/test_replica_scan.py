@@ -134,7 +134,7 @@ def test_scanned_replica_with_another_valid_backtrace_is_refused_until_it_is_rep
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "slow"])
 def test_replicas_hosts_take_the_pgs_of_a_failed_agent(start_cluster, fault):
-    cluster = start_cluster(osds=3, replicas=2, pgs=32, conf=HOST_CONF)
+    cluster = start_cluster(osds=3, replicas=2, pgs=32, conf=HOST_CONF, device_access=False)
     faults.generate_damaged_filesystem(cluster, 6000)
     expected = PlanResult(cluster, "--scan-path", "agent").content
     # At this rate, the agent needs more than a minute for its PGs.

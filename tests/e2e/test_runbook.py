@@ -92,7 +92,8 @@ def test_lost_monitor_store(start_cluster):
 @pytest.fixture
 def prepared_cluster(start_cluster):
     """A damaged filesystem after steps 1 to 4. Its `expected_tree` is the tree before the damage."""
-    cluster = start_cluster(cephx=True, conf={"osd_class_dir": BUILD_DIRECTORY / "rados-classes"})
+    conf = {"osd_class_dir": BUILD_DIRECTORY / "rados-classes"}
+    cluster = start_cluster(cephx=True, conf=conf, device_access=False)  # The scan must need the class.
     configure_keyrings(cluster)
     client = cluster.mount_client()
     for path in (URGENT_FILE, "/projects/other/file"):
