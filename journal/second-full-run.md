@@ -6,6 +6,7 @@ The simulation has no replicas, disks or monitors, and on one machine every requ
 
 1. On 64 one-core hosts with the full run's load per host: what did the bug fixes after 0.4.0 cost, what does each speed change gain, and do pins below cycles and a bad copy still recover?
 2. On 496 hosts with 200 million objects: does the recovery take half of 0.4.0's time on the same hosts, is its tree right, and do the faults add at most 60 s?
+3. On 64 hosts again: does the gain hold over three alternations with 0.4.0 after the later bug fixes, and do the files below a pinned cycle return?
 
 ## The clusters
 
