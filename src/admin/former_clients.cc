@@ -293,6 +293,12 @@ void blocklist_scanned_writers(engine::Coordinator& coordinator, const job::Reco
 }
 
 void blocklist_ambiguous_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  // No monitor lists a client whose own one hangs, and this may be the job's last query.
+  const job::Backend& backend = job.get_backend();
+  const std::chrono::seconds delay = backend.cluster.query_client_move_delay();
+  for (const engine::Duration deadline = backend.runtime.get_monotonic_time() + delay;
+       backend.runtime.get_monotonic_time() < deadline;)
+    coordinator.wait_with_reason("the clients of a failed monitor to reconnect", std::chrono::seconds(1));
   FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
   classify_clients(job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence),
                    &store::MonitorSession::is_confined, fence);

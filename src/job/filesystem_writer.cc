@@ -55,6 +55,8 @@ std::vector<store::WriteResult> FilesystemWriter::write_objects(std::vector<Guar
   const uint64_t own_mtime_ns = make_own_mtime_ns(job_.get_backend().runtime);
   for (GuardedWrite& write : writes) {
     if (!write.request_.mtime_ns) write.request_.mtime_ns = own_mtime_ns;
+    write.request_.ignores_full_flag |=
+        write.request_.object.pool == job_.get_parameters().settings.metadata_pool;
     if (write.request_.require_absent) {
       const store::WriteRequest& change = changes_to_absent_objects[requests.size()] =
           std::move(write.request_);
@@ -67,7 +69,7 @@ std::vector<store::WriteResult> FilesystemWriter::write_objects(std::vector<Guar
     }
   }
   std::optional<WriterRegistration> registration;
-  if (!lease_id_) registration.emplace(job_);
+  if (!lease_id_) registration.emplace(job_, !changes_to_absent_objects.empty());
   std::exception_ptr failure;
   std::vector<store::WriteResult> results = check_and_write(requests, failure);
 

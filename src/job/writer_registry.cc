@@ -12,6 +12,7 @@ constexpr uint64_t kShardCount = 64;
 // An address includes the nonce of one client instance, so the entry never affects another client.
 constexpr std::chrono::seconds kBlocklistDuration = std::chrono::hours(24 * 365 * 10);
 constexpr char kBlocklistedKeyPrefix[] = "blocklisted/";  // In the control object.
+constexpr char kCreatingKeySuffix[] = ".create";
 
 struct WriterEntry {
   uint64_t job_number = 0;
@@ -26,10 +27,11 @@ store::ObjectId get_shard_object(const RecoveryJob& job, uint64_t index) {
 
 }  // namespace
 
-WriterRegistration::WriterRegistration(const RecoveryJob& job) : store_(job.get_store()) {
+WriterRegistration::WriterRegistration(const RecoveryJob& job, bool creates_objects)
+    : store_(job.get_store()) {
   const uint64_t id = job.get_backend().runtime.generate_random();
   shard_ = get_shard_object(job, id % kShardCount);
-  key_ = fmt::format("{:016x}", id);
+  key_ = fmt::format("{:016x}{}", id, creates_objects ? kCreatingKeySuffix : "");
   const WriterEntry entry{job.get_number(), job.get_backend().cluster.get_client_addresses()};
   store_.write_object({.object = shard_, .set_omap = {{key_, serialize(entry)}}});
 }
@@ -38,7 +40,8 @@ void WriterRegistration::remove_entry() const {
   store_.write_object({.object = shard_, .require_exists = true, .remove_omap_keys = {key_}});
 }
 
-void blocklist_registered_writers(const RecoveryJob& job, uint64_t last_job_number) {
+void blocklist_registered_writers(const RecoveryJob& job, uint64_t last_job_number,
+                                  WriterSelection selection) {
   std::vector<store::ReadRequest> reads;
   for (uint64_t index = 0; index < kShardCount; ++index) {
     reads.push_back({.object = get_shard_object(job, index), .omap_range = store::OmapRange{}});
@@ -50,11 +53,13 @@ void blocklist_registered_writers(const RecoveryJob& job, uint64_t last_job_numb
   for (size_t index = 0; index < shards.size(); ++index) {
     store::WriteRequest removal{.object = reads[index].object, .require_exists = true};
     for (const auto& [key, value] : shards[index].omap) {
+      if (selection == WriterSelection::kCreating && !key.ends_with(kCreatingKeySuffix)) continue;
       const auto entry = deserialize<WriterEntry>(value);
       if (entry.job_number > last_job_number) continue;
       addresses.insert(entry.client_addresses.begin(), entry.client_addresses.end());
       removal.remove_omap_keys.push_back(key);
     }
+    if (selection == WriterSelection::kCreating && removal.remove_omap_keys.empty()) continue;
     if (removal.remove_omap_keys.size() == shards[index].omap.size()) {
       removal = {.object = reads[index].object, .require_version = shards[index].version, .remove = true};
     }

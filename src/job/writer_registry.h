@@ -12,7 +12,7 @@ namespace nsrebuild::job {
 // Lists this process as a writer of `job`, from its construction until remove_entry.
 class WriterRegistration {
  public:
-  explicit WriterRegistration(const RecoveryJob& job);
+  WriterRegistration(const RecoveryJob& job, bool creates_objects);
 
   // Call it only if every write has returned a result: one that timed out may still be applied.
   void remove_entry() const;
@@ -23,10 +23,17 @@ class WriterRegistration {
   std::string key_;
 };
 
+enum class WriterSelection : uint8_t {
+  kAll,
+  kCreating,  // No version guards an exclusive create, which succeeds again once an MDS has purged the
+              // object.
+};
+
 // Blocklists the other processes that are registered for the filesystem's jobs up to `last_job_number`. Those
 // jobs must have left the phase in which the processes registered, so that none passes its precondition
 // again.
-void blocklist_registered_writers(const RecoveryJob& job, uint64_t last_job_number);
+void blocklist_registered_writers(const RecoveryJob& job, uint64_t last_job_number,
+                                  WriterSelection selection = WriterSelection::kAll);
 
 // Blocklists processes, by default for longer than any process lives, and records that in `job`.
 void blocklist_writers(const RecoveryJob& job, std::span<const std::string> addresses,

@@ -6,6 +6,7 @@
 #include "admin/preconditions.h"
 #include "engine/concurrency.h"
 #include "job/staleness.h"
+#include "job/writer_registry.h"
 #include "mount/settlement.h"
 #include "publish/log_reset.h"
 #include "publish/mds_interlock.h"
@@ -121,6 +122,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
     coordinator.confirm_lease();
     job::require_phase(current, Phase::kActivating, Phase::kActivating);
   });
+  job::blocklist_registered_writers(job, job.get_number(), job::WriterSelection::kCreating);
   fail_stopped_root_rank(coordinator, writer);
   publish::release_mds_interlock(writer);
   RankRegistration registration(coordinator, job);

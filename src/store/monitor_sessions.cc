@@ -48,6 +48,10 @@ std::map<std::string, uint64_t> query_last_rank_holders(RadosClient& client,
   return {};
 }
 
+Json query_quorum(RadosClient& client) {
+  return parse_ceph_json(client.run_monitor_command({{"prefix", "quorum_status"}, {"format", "json"}}));
+}
+
 bool has_cephx_status(const Json& session) { return session.value("global_id_status", "none") != "none"; }
 
 bool have_members_changed(RadosClient& client, const Json& monitor_map) {
@@ -85,10 +89,7 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
         fmt::format("cannot list the sessions of {}: {}", subject, std::generic_category().message(-result)),
         result == -EACCES ? EPERM : -result);
   };
-  const auto query_quorum = [&] {
-    return parse_ceph_json(client.run_monitor_command({{"prefix", "quorum_status"}, {"format", "json"}}));
-  };
-  const Json quorum = query_quorum();
+  const Json quorum = query_quorum(client);
   rados_t connection = nullptr;
   check_result(rados_create_with_context(&connection, client.get_rados().cct()), "the monitors");
   const absl::Cleanup close_connection = [connection] { rados_shutdown(connection); };
@@ -108,7 +109,8 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
                                           0, &output, &size, nullptr, nullptr);
     if (result == -ENXIO) result = -ETIMEDOUT;  // librados has used up mon_client_directed_command_retry.
     // The clients of a monitor that has left the quorum move to the others, where a retry finds them.
-    if (result == -ETIMEDOUT && absl::c_linear_search(query_quorum().at("quorum_names"), monitor.name)) {
+    if (result == -ETIMEDOUT &&
+        absl::c_linear_search(query_quorum(client).at("quorum_names"), monitor.name)) {
       monitor.is_unreachable = true;
       monitors.push_back(std::move(monitor));
       continue;
@@ -127,6 +129,14 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
     for (MonitorSessions& monitor : monitors) monitor.has_stable_rank = false;
   }
   return monitors;
+}
+
+std::chrono::seconds query_client_move_delay(RadosClient& client) {
+  // Ceph's defaults of mon_client_ping_timeout and mon_client_ping_interval, and 5 s for the new session.
+  constexpr int64_t kMoveSeconds = 30 + 10 + 5;
+  const Json quorum = query_quorum(client);
+  if (quorum.at("quorum").size() == quorum.at("monmap").at("mons").size()) return {};
+  return std::chrono::seconds(std::max<int64_t>(0, kMoveSeconds - quorum.value("quorum_age", int64_t{0})));
 }
 
 // A monitor does not record when a session began. But an MDS daemon restarts when it loses its rank, and then

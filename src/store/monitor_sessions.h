@@ -22,6 +22,9 @@ struct MonitorSessions {
 // Returns one element for each monitor in the quorum.
 std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client);
 
+// See Cluster::query_client_move_delay.
+std::chrono::seconds query_client_move_delay(RadosClient& client);
+
 // See Cluster::query_id_watermarks.
 IdWatermarks query_id_watermarks(RadosClient& client, const FilesystemInfo& filesystem);
 
