@@ -27,6 +27,7 @@ def write_export(path: Path, user_count: int, findings_per_user: int) -> None:
                     "type": "file",
                     "path": format_path(uid, index),
                     "readers": {"uid": uid},
+                    "readers_version": 1,
                 }
                 print(json.dumps(record), file=file)
 

@@ -66,6 +66,11 @@ bool is_snapshot_record(const AuditRecord& record) {
          record.finding == Finding::kSnapshotEntryInferred;
 }
 
+bool describes_move(const AuditRecord& record) {
+  return record.finding == Finding::kMoved ||
+         audit::get_finding_info(record.finding).severity == audit::Severity::kLostFound;
+}
+
 // Whether `record` describes a move, and the inode is not at its target. A later job can decide an
 // unpublished move differently, whereas a rename through the mount keeps the parent.
 bool is_move_superseded(const AuditRecord& record, const report::InodeLocation& location,
@@ -99,7 +104,8 @@ std::map<std::string, cephfs::InodeNumber> resolve_paths(const std::set<std::str
 // `plan`.
 std::vector<std::optional<std::string>> find_effective_paths(std::span<const AuditRecord> records,
                                                              engine::DatasetReader& earlier_plan,
-                                                             const CommittedPlan& plan) {
+                                                             const CommittedPlan& plan,
+                                                             InheritedPaths inherited_paths) {
   const auto follows_inode = [](const AuditRecord& record) {
     return !record.path.empty() && !is_snapshot_record(record) && record.finding != Finding::kLinkRemoved;
   };
@@ -111,6 +117,9 @@ std::vector<std::optional<std::string>> find_effective_paths(std::span<const Aud
   const auto has_left_path = [&](const AuditRecord& record) {
     return follows_inode(record) && path_inodes.at(record.path) != record.inode;
   };
+  // An MDS stores a renamed directory's backtrace later than its dentry, so a live inode may not be found.
+  const bool has_reopened = plan.job.get_control_object().read_control().has_reopened;
+  std::set<cephfs::InodeNumber> unconfirmed_inodes;
   report::InodeLocations locations;
   for (const bool is_directory : {false, true}) {
     std::set<cephfs::InodeNumber> inodes;
@@ -118,17 +127,21 @@ std::vector<std::optional<std::string>> find_effective_paths(std::span<const Aud
       if (has_left_path(record) && (record.file_type == DT_DIR) == is_directory) inodes.insert(record.inode);
     }
     locations.merge(report::find_inode_locations(*plan.datasets, plan.job.get_backend().store,
-                                                 plan.job.get_parameters().settings, inodes, is_directory));
+                                                 plan.job.get_parameters().settings, inodes, is_directory,
+                                                 &unconfirmed_inodes));
   }
   std::vector<std::optional<std::string>> effective_paths;
   for (const AuditRecord& record : records) {
     std::optional<std::string>& path = effective_paths.emplace_back();
-    if (!has_left_path(record)) {
+    if (!has_left_path(record) ||
+        (has_reopened && unconfirmed_inodes.contains(record.inode) && !describes_move(record))) {
       path = record.path;
     } else if (const auto found = locations.find(record.inode);
                found != locations.end() &&
                !is_move_superseded(record, found->second, earlier_plan, plan.job)) {
-      path = found->second.path;
+      const bool has_same_parent = record.winner && record.winner->parent == found->second.parent;
+      path = has_same_parent && inherited_paths == InheritedPaths::kRecordedInSameParent ? record.path
+                                                                                         : found->second.path;
     }
   }
   return effective_paths;
@@ -212,10 +225,21 @@ void mark_unconfirmed_records(const job::RecoveryJob& job, engine::DatasetReader
   }
 }
 
+// The readers of the recorded path may not be allowed to see `path`.
+void replace_path(AuditRecord& record, std::string path) {
+  if (path == record.path) return;
+  if (record.previous_path.empty()) {
+    record.previous_path = std::move(record.path);
+    record.previous_readers = record.readers;
+  }
+  record.path = std::move(path);
+  record.readers = {};
+}
+
 }  // namespace
 
 void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFilter& filter,
-                               const report::RecordConsumer& consume) {
+                               const report::RecordConsumer& consume, InheritedPaths inherited_paths) {
   PlanReaders later_plans;  // Of the replaced jobs.
   recovery::for_each_readable_predecessor(plan.job, [&](const job::RecoveryJob& predecessor) {
     const WrittenDirectories written(predecessor);
@@ -227,10 +251,11 @@ void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFil
       remove_repeated_records(*plan.datasets, records);
       for (const auto& later_plan : later_plans) remove_repeated_records(*later_plan, records);
       if (!has_complete_tree) mark_unconfirmed_records(predecessor, *earlier_plan, records);
-      std::vector<std::optional<std::string>> paths = find_effective_paths(records, *earlier_plan, plan);
+      std::vector<std::optional<std::string>> paths =
+          find_effective_paths(records, *earlier_plan, plan, inherited_paths);
       for (size_t index = 0; index < records.size(); ++index) {
         if (!paths[index]) continue;
-        records[index].path = std::move(*paths[index]);
+        replace_path(records[index], std::move(*paths[index]));
         consume(records[index]);
       }
     };

@@ -7,9 +7,15 @@
 
 namespace nsrebuild::cli {
 
-// Visits the replaced jobs' records that still apply, with their paths in the repaired tree of `plan`.
+enum class InheritedPaths : uint8_t {
+  kCurrent,               // Those in the repaired tree.
+  kRecordedInSameParent,  // As for a job's own records, the path stays if the inode is in the same directory.
+};
+
+// Visits the replaced jobs' records that still apply to the repaired tree of `plan`.
 void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFilter& filter,
-                               const report::RecordConsumer& consume);
+                               const report::RecordConsumer& consume,
+                               InheritedPaths inherited_paths = InheritedPaths::kCurrent);
 // Visits the records of `plan`, and then the inherited ones.
 void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,
                                const report::RecordConsumer& consume);

@@ -122,6 +122,9 @@ Json make_files_json(const report::ReportFiles& files) {
 }
 
 void print_split_result(const report::ReportResult& result, const CommonOptions& options) {
+  if (result.has_outdated_readers)
+    spdlog::warn(
+        "the findings of another release are on no page, because they do not say reliably who may see them");
   Json reports = Json::array();
   for (const report::ReportFiles& files : result.reports) {
     const auto [kind, id] = files.audience;

@@ -86,9 +86,10 @@ restore::JobLosses read_losses(const CommittedPlan& plan) {
   JobLosses losses;
   report::for_each_audit_record(*plan.datasets, filter,
                                 [&](const rules::AuditRecord& record) { losses.add_record(record, origin); });
-  for_each_inherited_record(plan, filter, [&](const rules::AuditRecord& record) {
-    losses.add_record(record, JobLosses::kReplacedJob);
-  });
+  for_each_inherited_record(
+      plan, filter,
+      [&](const rules::AuditRecord& record) { losses.add_record(record, JobLosses::kReplacedJob); },
+      InheritedPaths::kRecordedInSameParent);
   losses.add_ancestors(*plan.datasets);
   recovery::for_each_readable_predecessor(plan.job, [&](const job::RecoveryJob& predecessor) {
     losses.add_ancestors(*predecessor.get_engine_job().open_datasets());
@@ -104,6 +105,12 @@ restore::NameLosses read_name_losses(const CommittedPlan& plan) {
   return losses;
 }
 
+bool has_lost_attributes(const job::RecoveryJob& job) {
+  return job.read_plan_summary()
+      .value_or(plan::PlanSummary{})
+      .finding_counts.contains(audit::Finding::kAttributesLost);
+}
+
 // A job does not inherit the findings of one that has reopened the filesystem.
 std::string describe_earlier_losses(const job::RecoveryJob& job) {
   std::string text;
@@ -111,9 +118,8 @@ std::string describe_earlier_losses(const job::RecoveryJob& job) {
     try {
       const auto earlier = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
       if (earlier && earlier->get_control_object().read_control().has_ended_incident() &&
-          earlier->read_plan_summary()
-              .value_or(plan::PlanSummary{})
-              .finding_counts.contains(audit::Finding::kAttributesLost))
+          (has_lost_attributes(*earlier) ||
+           std::ranges::any_of(recovery::list_required_predecessors(*earlier), has_lost_attributes)))
         text += fmt::format(
             "That is for job {}. Job {} has lost attributes too: repeat the command with --job {}.\n",
             job.get_number(), number, number);

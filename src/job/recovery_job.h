@@ -18,7 +18,7 @@
 namespace nsrebuild::job {
 
 // Covers JobParameters, Control, the directory commits and the object claims.
-constexpr uint32_t kJobFormatVersion = 3;
+constexpr uint32_t kJobFormatVersion = 4;
 // Raise it with each fix that changes the evidence or the plan of some filesystem.
 constexpr uint32_t kPlannerRevision = 6;
 // The engine value that holds the PlanSummary. Setting it commits the plan.

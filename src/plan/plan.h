@@ -20,7 +20,7 @@ using cephfs::InodeNumber;
 using cephfs::InodeRange;
 
 // Covers PlanSummary, the records of kPlanDatasets and evidence::Evidence.
-constexpr uint32_t kPlanFormatVersion = 3;
+constexpr uint32_t kPlanFormatVersion = 4;
 
 // A value before and after publication; std::nullopt is absence. The two differ.
 struct ValueChange {

@@ -101,7 +101,8 @@ void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std
   emit_findings({std::move(link.findings), parent, name, child_owner, has_one_name});
 }
 
-void Emitter::emit_audit_record(const rules::AuditRecord& record) {
+void Emitter::emit_audit_record(rules::AuditRecord record) {
+  record.readers_version = rules::AuditRecord::kReadersVersion;
   emit_record(rules::kAuditDataset, record.inode, record);
   context_.add_counter(get_finding_counter(record.finding), 1);
   add_to_assessment(record, context_);

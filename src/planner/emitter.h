@@ -53,7 +53,7 @@ class Emitter {
   // Emits the dentry, the backtraces and the findings of `link`, at `name` in `parent`.
   void emit_primary_link(InodeNumber inode, InodeNumber parent, const std::string& name, uint64_t version,
                          rules::PrimaryLink link, const std::optional<evidence::Ownership>& child_owner);
-  void emit_audit_record(const rules::AuditRecord& record);
+  void emit_audit_record(rules::AuditRecord record);
 
  private:
   engine::TaskContext& context_;

@@ -1,6 +1,7 @@
 #include "recovery/cleanup.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "admin/deleted_job_clients.h"
 #include "engine/state/job_salvage.h"
@@ -16,12 +17,35 @@ namespace {
 using job::Phase;
 
 // Reads only control objects, so it includes a job that has lost its job object.
-bool has_finished_successor(const job::RecoveryJob& job) {
-  for (uint64_t number = job.get_counter().read_number(); number > job.get_number(); --number) {
+std::optional<uint64_t> find_finished_successor(const job::RecoveryJob& job) {
+  const uint64_t last_number = job.get_counter().read_number();
+  for (uint64_t number = job.get_number() + 1; number <= last_number; ++number) {
     const job::ControlObject control_object(job.get_store(), job.get_counter().get_job_location(number));
-    if (control_object.read_control().has_ended_incident()) return true;
+    if (control_object.read_control().has_ended_incident()) return number;
   }
-  return false;
+  return std::nullopt;
+}
+
+// `report`, `explain` and `restore-attributes` of the finished job `successor_number` read the losses of
+// `job`.
+void require_no_inherited_losses(const job::RecoveryJob& job, uint64_t successor_number) {
+  bool has_losses = false;
+  try {
+    if (!job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), successor_number)) return;
+    has_losses = std::ranges::any_of(
+        job.read_plan_summary().value_or(plan::PlanSummary{}).finding_counts, [](const auto& entry) {
+          return audit::get_finding_info(entry.first).severity != audit::Severity::kRepaired;
+        });
+  } catch (const store::StoreError&) {
+    throw;
+  } catch (const Error& error) {
+    spdlog::debug("no command can read the losses of job {}: {}", job.get_number(), error.what());
+  }
+  if (!has_losses) return;
+  throw Error(fmt::format("job {0} has losses that job {1} includes in its answers; delete that one first, "
+                          "with `nsrebuild cleanup --job {1}`, or add --discard-audit-log",
+                          job.get_number(), successor_number),
+              ExitCode::kRefused);
 }
 
 [[noreturn]] void refuse_required_job(const job::RecoveryJob& job, const job::Control& control,
@@ -74,7 +98,7 @@ void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
   if (!filesystem.up_ranks.empty() && job.holds_interlock()) filesystem.up_ranks.clear();
   const bool is_stale = job.find_stale_reason(filesystem).has_value();
   const bool has_mds_started = !filesystem.up_ranks.empty() || job.has_mds_run(filesystem);
-  const bool is_superseded = has_finished_successor(job);
+  const std::optional<uint64_t> successor_number = find_finished_successor(job);
   const job::Control checked = control_object.update_control([&](job::Control& control) {
     if (control.phase == Phase::kActivating &&
         (RankRegistration::is_pending(job) || is_root_rank_read_only(job))) {
@@ -86,8 +110,10 @@ void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
     if (is_stale && (control.phase == Phase::kRepaired || control.phase == Phase::kActivating))
       control.finish_stale_repair(has_mds_started);
     const bool is_unfinished = control.has_writes() && !job::is_final_phase(control.phase);
-    if ((is_unfinished || control.may_hold_evidence()) && !is_superseded)
+    if ((is_unfinished || control.may_hold_evidence()) && !successor_number)
       refuse_required_job(job, control, is_stale);
+    if (control.may_hold_evidence() && !discards_audit_log)
+      require_no_inherited_losses(job, *successor_number);
     if (!discards_audit_log) require_exported_audit_log(job, control);
     if (control.phase != Phase::kFinished) release_job(control);
   });

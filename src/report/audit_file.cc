@@ -72,7 +72,8 @@ rules::AuditRecord parse_record(std::string_view line) {
                             .is_replay = document.value("is_replay", false),
                             .readers = read_readers(document, "readers"),
                             .previous_readers = read_readers(document, "previous_readers"),
-                            .change_seconds = read_time(document, "change_time")};
+                            .change_seconds = read_time(document, "change_time"),
+                            .readers_version = document.value("readers_version", uint32_t{0})};
   if (document.contains("likely_ownership")) {
     evidence::Ownership& ownership = record.likely_ownership.emplace();
     char separator = 0;

@@ -77,6 +77,7 @@ Json make_record_json(const rules::AuditRecord& record) {
   if (record.readers != rules::PathReaders{}) document["readers"] = make_readers_json(record.readers);
   if (record.previous_readers != rules::PathReaders{})
     document["previous_readers"] = make_readers_json(record.previous_readers);
+  if (record.readers_version != 0) document["readers_version"] = record.readers_version;
   if (record.change_seconds != 0) document["change_time"] = record.change_seconds;
   if (const auto& location = record.data_location) {
     document["pool"] = location->pool;

@@ -180,7 +180,7 @@ std::optional<InodeNumber> find_path_inode(engine::DatasetReader& plan, store::O
 
 InodeLocations find_inode_locations(engine::DatasetReader& plan, store::ObjectReader& reader,
                                     const evidence::Settings& settings, std::set<InodeNumber> inodes,
-                                    bool are_directories) {
+                                    bool are_directories, std::set<InodeNumber>* unconfirmed_inodes) {
   planner::PlanOverlay tree(plan, reader, &plan::ValueChange::planned);
   InodeLocations locations;
   for (const store::PoolId pool :
@@ -190,6 +190,8 @@ InodeLocations find_inode_locations(engine::DatasetReader& plan, store::ObjectRe
     std::vector<InodeNumber> traced_inodes;
     std::vector<std::string> paths;
     for (const auto& [inode, link] : links) {
+      if (unconfirmed_inodes != nullptr && link && !cephfs::is_stray_directory(link->parent))
+        unconfirmed_inodes->insert(inode);
       if (std::optional<std::string> path = trace_path(ancestors, link)) {
         traced_inodes.push_back(inode);
         paths.push_back(std::move(*path));
@@ -202,6 +204,7 @@ InodeLocations find_inode_locations(engine::DatasetReader& plan, store::ObjectRe
       if (path_inodes[index] != inode) continue;
       locations[inode] = {links.at(inode)->parent, std::move(paths[index])};
       inodes.erase(inode);
+      if (unconfirmed_inodes != nullptr) unconfirmed_inodes->erase(inode);
     }
   }
   return locations;

@@ -39,10 +39,12 @@ std::optional<InodeLocation> find_inode_location(engine::DatasetReader& plan, st
                                                  const evidence::Settings& settings,
                                                  cephfs::InodeNumber inode, bool is_directory);
 using InodeLocations = std::map<cephfs::InodeNumber, InodeLocation>;
-// Like find_inode_location for each of `inodes`, with concurrent reads.
+// Like find_inode_location for each of `inodes`, with concurrent reads. `unconfirmed_inodes` receives the
+// others whose backtrace is outside the stray directories.
 InodeLocations find_inode_locations(engine::DatasetReader& plan, store::ObjectReader& reader,
                                     const evidence::Settings& settings, std::set<cephfs::InodeNumber> inodes,
-                                    bool are_directories);
+                                    bool are_directories,
+                                    std::set<cephfs::InodeNumber>* unconfirmed_inodes = nullptr);
 
 // Returns the parent that the backtrace of `inode` names in the repaired tree, or 0 if it has none.
 cephfs::InodeNumber find_backtrace_parent(engine::DatasetReader& plan, store::ObjectReader& reader,

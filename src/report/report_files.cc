@@ -146,9 +146,33 @@ std::set<Audience> list_audiences(const ReportRequest& request, const SelectionC
   return audiences;
 }
 
+rules::AuditRecord remove_readers(rules::AuditRecord record) {
+  record.readers = record.previous_readers = {};
+  record.link_paths.clear();
+  if (record.lost_changes) {
+    for (rules::IntactSubtree& subtree : record.lost_changes->intact_subtrees) subtree.readers = {};
+  }
+  return record;
+}
+
+// Readers of another version may be too many. Sets `has_outdated_readers` if a record has such readers.
+RecordSource remove_outdated_readers(RecordSource for_each_record, bool& has_outdated_readers) {
+  return [for_each_record = std::move(for_each_record), &has_outdated_readers](
+             const std::set<audit::Finding>& findings, const RecordConsumer& consume) {
+    for_each_record(findings, [&](const rules::AuditRecord& record) {
+      if (record.readers_version == rules::AuditRecord::kReadersVersion) return consume(record);
+      has_outdated_readers |= !record.path.empty();
+      consume(remove_readers(record));
+    });
+  };
+}
+
 }  // namespace
 
-ReportResult write_reports(const ReportRequest& request) {
+ReportResult write_reports(ReportRequest request) {
+  ReportResult result;
+  if (request.audience_kind != Audience::kUnrestricted)
+    request.for_each_record = remove_outdated_readers(request.for_each_record, result.has_outdated_readers);
   SelectionContext context{.pool_names = request.pool_names, .blocked_counts = request.blocked_counts};
   if (request.audience_kind == Audience::kUnrestricted) context.neighbor_finder = request.neighbor_finder;
   if (request.path && *request.path != "/")
@@ -157,7 +181,6 @@ ReportResult write_reports(const ReportRequest& request) {
   request.for_each_record({audit::Finding::kSubtreeUncertain}, [&](const rules::AuditRecord& record) {
     context.uncertain_subtrees.add_record(record);
   });
-  ReportResult result;
   const std::set<Audience> audiences = list_audiences(request, context, result.unassigned_count);
   if (request.input_path) {
     for (const Audience audience : audiences)

@@ -33,9 +33,10 @@ struct ReportFiles {
 struct ReportResult {
   std::vector<ReportFiles> reports;
   uint64_t unassigned_count = 0;  // The findings that need attention and are in no user's or group's report.
+  bool has_outdated_readers = false;  // See AuditRecord::readers_version.
 };
 
 // Only the caller can read the files.
-ReportResult write_reports(const ReportRequest& request);
+ReportResult write_reports(ReportRequest request);
 
 }  // namespace nsrebuild::report

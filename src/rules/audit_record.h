@@ -73,11 +73,14 @@ struct AuditRecord {
   std::optional<LostChanges> lost_changes;  // For kSubtreeUncertain.
   // The first kMaxLinkPathCount other names of a file, unless the severity is `repaired`.
   std::vector<RestrictedPath> link_paths;
+  // Of all its readers. Those of release 0.4.0 have 0, and ignore ACLs and former locations.
+  uint32_t readers_version = 0;
+  static constexpr uint32_t kReadersVersion = 1;
   static constexpr size_t kMaxLinkPathCount = 1000;
   static constexpr size_t kRequiredFieldCount = 12;
   NSREBUILD_FIELDS(finding, inode, file_type, size, path, previous_path, claims, winner, rule, other_inode,
                    detail, likely_ownership, lost_bytes, is_replay, readers, previous_readers, change_seconds,
-                   data_location, lost_changes, link_paths)
+                   data_location, lost_changes, link_paths, readers_version)
 };
 constexpr Dataset<AuditRecord> kAuditDataset{"audit"};
 

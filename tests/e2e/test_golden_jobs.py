@@ -53,8 +53,6 @@ def test_repaired_job_is_undone(cluster, states):
 
 
 def assert_restart_required(cluster, states, *command):
-    if states.name == "engine-format-2":  # It may have the current planner revision.
-        return
     hashes = [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS]
     for arguments in (("publish", "--yes"), command):
         assert "--restart" in cluster.run_nsrebuild(*arguments, expected_code=EXIT_REFUSED).stderr

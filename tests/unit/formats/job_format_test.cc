@@ -1,6 +1,7 @@
-// The golden bytes of the records of job format 3, plan format 3 and write log format 2.
+// The golden bytes of the records of job and plan format 3, which 4 extends, and of write log format 2.
 #include "admin/former_clients.h"
 #include "golden_bytes.h"
+#include "job/job_parameters.h"
 #include "job/recovery_job.h"
 #include "job/state_pointer.h"
 #include "lab/memory/memory_store.h"
@@ -166,6 +167,12 @@ TEST(PlanFormatTest, Summary) {
                                  1, 1, "p", 1, 1, 14, 15, 16,                              //
                                  1, 17, 1, 0, 18, 1, 19, 20,                               //
                                  1, 21, 1, 22, 23, 24, 25, 26, 1, 27, 28));
+}
+
+// Release 0.4.0 reads versions 1 to 3, and takes the fields that were appended since for corruption.
+TEST(PlanFormatTest, ReleaseOfFormat3RefusesCurrentJobsAndPlans) {
+  EXPECT_THROW(job::read_format_version(serialize(job::JobParameters{}), 3, "job"), Error);
+  EXPECT_THROW(job::read_format_version(serialize(plan::PlanSummary{}), 3, "plan"), Error);
 }
 
 TEST(PlanFormatTest, ObjectChangeWithUndoImages) {

@@ -30,9 +30,13 @@ class ReportFilesTest : public testing::Test {
       consume({.finding = Finding::kAttributesLost,
                .file_type = DT_DIR,
                .path = "/public",
-               .readers = {.is_public = true}});
+               .readers = {.is_public = true},
+               .readers_version = rules::AuditRecord::kReadersVersion});
       for (uint32_t uid = kFirstUid; uid < kFirstUid + user_count; ++uid)
-        consume({.finding = Finding::kDataMissing, .path = fmt::format("/home/{}/", uid), .readers = {uid}});
+        consume({.finding = Finding::kDataMissing,
+                 .path = fmt::format("/home/{}/", uid),
+                 .readers = {uid},
+                 .readers_version = rules::AuditRecord::kReadersVersion});
     };
     result_ = write_reports({.for_each_record = for_each_record,
                              .html_path = output_directory_ / "report.html",
