@@ -96,14 +96,15 @@ void plan_replacements(engine::TaskContext& context) {
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
   for (const auto& [name, contents] : deserialize<Replacements>(context.get_task_parameters())) {
     const store::ObjectId object{pool, "", name};
-    store::ReadResult stored = plan::read_whole_object(context.get_store(), object);
+    store::ReadResult stored = plan::read_object_start(context.get_store(), object);
     publish::remove_replay_block(object, stored.data);
-    for (plan::ObjectChange& part : plan::make_replacement(object, std::move(stored), contents)) {
-      // A journal object has 4 MiB. append_record would keep two more copies of it during a spill.
-      const std::string payload = serialize(std::exchange(part, {}));
-      context.get_output(std::string_view(publish::kSystemChangesDataset))
-          .append_payload(evidence::get_system_object_key(name), payload);
-    }
+    const uint64_t key = evidence::get_system_object_key(name);
+    plan::make_replacement(
+        context.get_store(), object, std::move(stored), contents, [&](plan::ObjectChange&& part) {
+          // A journal object has 4 MiB. append_record would keep two more copies of it during a spill.
+          const std::string payload = serialize(std::exchange(part, {}));
+          context.get_output(std::string_view(publish::kSystemChangesDataset)).append_payload(key, payload);
+        });
   }
 }
 
@@ -188,9 +189,10 @@ void update_root_journal(engine::Coordinator& coordinator, const job::Filesystem
   const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
   const auto replace_object = [&](const store::ObjectId& object,
                                   const std::optional<plan::ObjectContents>& contents) {
-    publish::write_changes(writer,
-                           plan::make_replacement(object, plan::read_whole_object(store, object), contents),
-                           publish::WriteMode::kApply);
+    plan::make_replacement(store, object, plan::read_whole_object(store, object), contents,
+                           [&](plan::ObjectChange&& part) {
+                             publish::write_changes(writer, {&part, 1}, publish::WriteMode::kApply);
+                           });
   };
   const auto get_object = [&](uint64_t index) {
     return store::ObjectId{filesystem.metadata_pool, "",

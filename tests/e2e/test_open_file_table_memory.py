@@ -3,6 +3,7 @@
 import pytest
 import rados
 
+from harness.objects import read_omap
 from test_large_dentries import measure_peak_memory
 
 # An MDS fills each object up to the default osd_deep_scrub_large_omap_object_key_threshold.
@@ -40,6 +41,9 @@ def test_memory_for_an_open_file_table_follows_the_limit(cluster, key_count):
     cluster.fail_flushed_filesystem()
     empty_peak = measure_repair_peak(cluster)
     write_open_file_table(cluster, key_count)
+    pool = cluster.open_pool(cluster.metadata_pool)
+    entries = read_omap(pool, "mds0_openfiles.1")
     large_peak = measure_repair_peak(cluster)
+    assert len(entries) == key_count and read_omap(pool, "mds0_openfiles.1") == entries
     print(f"peak memory: {empty_peak >> 20} MiB, then {large_peak >> 20} MiB")
     assert large_peak - empty_peak <= 1.5 * MEMORY_LIMIT, "peak memory grew too much"
