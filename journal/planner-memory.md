@@ -50,14 +50,7 @@ One run on the synthetic store rebuilt a directory of 10 million entries, with `
 and had no mismatch. Its agent had 2 threads and a limit of 256 MiB. It had peaked at 186 MiB when the names were settled, and at **295 MiB, above the limit,** during `trace-paths`. That includes the program
 and the generator's tables.
 
-**Cause, from reading the code.** One task totals all entry changes of a directory, and `EntryTotals::new_entry_hashes` in `trace_paths.cc` keeps a 4-byte hash of each new entry for `split_rebuilt_leaves`.
-No share of the limit covers that vector. It holds 38 MiB for 10 million entries, and 64 MiB while it is reallocated at 8.4 million. That exceeds the excess of 39 MiB, but no heap profile confirms it.
-A count for each leaf would do instead, because the function only counts the hashes by leaf. That is not built.
-
-No test shows that vector. The memory tests allow a growth of 24 MiB under their lowest limit. By calculation, it exceeds that widely only from 8.4 million rebuilt entries, which is 60 times their largest case.
-
-A tester (a model) found an excess at a far smaller size, on real Ceph. With 190,000 files, a lost metadata pool, four threads and a limit of 64 MiB, `plan` peaks at 198 MiB if one directory has 140,000 entries,
-and at 131 MiB if the largest has 1,000. The program alone takes 56 MiB. The vector then has under 1 MiB, so the cause is another one, and has not been looked for. `test_rebuilt_directory_memory.py` is its expected failure.
+That excess, and one at a far smaller size, [are fixed](bug-rebuilt-directory-memory.md).
 
 **The test's margin.** CI on Ceph 18 measured a growth of 48.3 MiB for the 128,000 names, above the test's bound of 48; other runs gave about 45 on both releases. The peak is in `build-objects`,
 on top of the heap that `settle-listed-names` leaves with the allocator. That stage held 8,192 names whatever its budget, and now holds fewer under a small one. `build-objects` frees an object's edits and

@@ -1,6 +1,7 @@
 // Applies the edits of one object to its prior contents.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "planner/dirfrag_reader.h"
@@ -10,7 +11,7 @@ namespace nsrebuild::planner {
 
 struct ObjectWork {
   EditTarget target;
-  std::vector<Edit> edits;
+  std::deque<Edit> edits;
 };
 
 // Adds to `reads` what build_object_change needs: the object's prior contents and the sources of its
@@ -19,8 +20,7 @@ void request_prior_contents(const ObjectWork& work, const evidence::Settings& se
 
 // Returns the parts of the change, or none if the object stays as it is. `reader` serves the rare edits that
 // need all of an object's keys. `last_snap_id` is 0 if there are no snapshots.
-std::vector<plan::ObjectChange> build_object_change(const ObjectWork& work,
-                                                    const evidence::Settings& settings,
+std::vector<plan::ObjectChange> build_object_change(ObjectWork work, const evidence::Settings& settings,
                                                     cephfs::SnapId last_snap_id, const ReadBatch& reads,
                                                     store::ObjectReader& reader);
 

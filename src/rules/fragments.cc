@@ -243,28 +243,17 @@ evidence::Usage sum_stored_usage(const Resolution& resolution) {
   return total;
 }
 
-FragTree split_rebuilt_leaves(const Resolution& resolution, std::span<const uint32_t> new_entry_hashes) {
+FragTree split_rebuilt_leaves(const Resolution& resolution, const std::map<Frag, size_t>& new_entry_counts) {
   const DirectoryState& directory = resolution.directory;
   FragTree frag_tree = directory.frag_tree;
-  if (new_entry_hashes.size() <= kMaxEntriesPerFragment || cephfs::is_base_inode(resolution.inode))
-    return frag_tree;
-  const std::vector<Frag> leaves = frag_tree.get_leaves();
-  std::vector<size_t> entry_counts(leaves.size());
-  for (const uint32_t hash : new_entry_hashes) {
-    const auto next =
-        absl::c_upper_bound(leaves, hash & cephfs::kFragHashMask,
-                            [](uint32_t prefix, Frag leaf) { return prefix < leaf.get_prefix(); });
-    ++entry_counts[next - leaves.begin() - 1];
-  }
-  for (size_t index = 0; index < leaves.size(); ++index) {
-    const evidence::FragmentSummary* stored = find_fragment(directory, leaves[index]);
-    if (entry_counts[index] <= kMaxEntriesPerFragment || (stored != nullptr && stored->key_count > 0))
-      continue;
+  if (cephfs::is_base_inode(resolution.inode)) return frag_tree;
+  for (const auto& [leaf, entry_count] : new_entry_counts) {
+    const evidence::FragmentSummary* stored = find_fragment(directory, leaf);
+    if (entry_count <= kMaxEntriesPerFragment || (stored != nullptr && stored->key_count > 0)) continue;
     // The new leaves are at most half full on average, which leaves room for uneven hashes.
-    const auto split_bits =
-        std::min<uint32_t>(std::bit_width(entry_counts[index] / (kMaxEntriesPerFragment / 2)),
-                           cephfs::kFragHashBits - leaves[index].get_bits());
-    if (split_bits > 0) frag_tree.splits[leaves[index]] = static_cast<int32_t>(split_bits);
+    const auto split_bits = std::min<uint32_t>(std::bit_width(entry_count / (kMaxEntriesPerFragment / 2)),
+                                               cephfs::kFragHashBits - leaf.get_bits());
+    if (split_bits > 0) frag_tree.splits[leaf] = static_cast<int32_t>(split_bits);
   }
   return frag_tree;
 }

@@ -45,6 +45,6 @@ evidence::Usage sum_stored_usage(const Resolution& resolution);
 
 // Returns the fragtree with each leaf split that has no stored keys and would get too many new entries.
 cephfs::FragTree split_rebuilt_leaves(const Resolution& resolution,
-                                      std::span<const uint32_t> new_entry_hashes);
+                                      const std::map<cephfs::Frag, size_t>& new_entry_counts);
 
 }  // namespace nsrebuild::rules

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "engine/worker/allocator.h"
+
 namespace nsrebuild::engine {
 namespace {
 
@@ -35,6 +37,7 @@ Worker::Worker(JobContext context, const Program& program, const WorkerOptions& 
       channel_(std::make_unique<CoordinatorChannel>(
           context_, info_, [this](bool is_heartbeat) { return encode_state(is_heartbeat); },
           [this](std::string_view encoded) { receive_message(encoded); })) {
+  fit_allocator_to_limit(options.memory_limit_bytes);
   channel_->start_threads();
   threads_.push_back(context_.runtime.start_thread([this] { run_control_thread(); }));
   for (uint32_t index = 0; index < info_.thread_count; ++index) {

@@ -37,13 +37,14 @@ struct EntryTotals {
   Usage usage;
   const rules::DirectoryState* directory = nullptr;
   std::map<cephfs::Frag, Usage> fragment_changes;
-  std::vector<uint32_t> new_entry_hashes;
+  std::map<cephfs::Frag, size_t> new_entry_counts;
   DirectoryMark mark;
 
   void add_entry(std::string_view name, const Usage& entry_usage, bool is_repair) {
     usage += entry_usage;
-    fragment_changes[rules::find_name_leaf(*directory, name)] += entry_usage;
-    new_entry_hashes.push_back(cephfs::hash_dentry_name(directory->dir_hash, name));
+    const cephfs::Frag leaf = rules::find_name_leaf(*directory, name);
+    fragment_changes[leaf] += entry_usage;
+    ++new_entry_counts[leaf];
     mark.is_repair |= is_repair;
   }
 
@@ -154,7 +155,7 @@ class PathTracer {
     if (resolution->summary) delta -= evidence::get_summary_usage(*resolution->summary);
     for (const Ancestor& ancestor : chain) deltas_[ancestor.inode] += delta;
     const InodeNumber inode = resolution->inode;
-    const cephfs::FragTree frag_tree = rules::split_rebuilt_leaves(*resolution, totals.new_entry_hashes);
+    const cephfs::FragTree frag_tree = rules::split_rebuilt_leaves(*resolution, totals.new_entry_counts);
     emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{RepairedEntries{totals.usage, frag_tree}});
     if (!totals.mark.is_repair) return;
     plan::PlannedDirectory planned{inode, format_path(chain, ""), {}, totals.mark.is_relocated, frag_tree};
