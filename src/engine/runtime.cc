@@ -1,6 +1,7 @@
 #include "engine/runtime.h"
 
 #include <malloc.h>
+#include <pthread.h>
 #include <sys/resource.h>
 
 #include <condition_variable>
@@ -74,6 +75,15 @@ class SystemRuntime : public Runtime {
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);
     return static_cast<uint64_t>(usage.ru_maxrss) << 10;
+  }
+  std::function<Duration()> make_cpu_clock() override {
+    clockid_t clock_id = 0;
+    pthread_getcpuclockid(pthread_self(), &clock_id);
+    return [clock_id] {
+      timespec time{};
+      clock_gettime(clock_id, &time);
+      return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+    };
   }
 };
 

@@ -46,6 +46,8 @@ class Runtime {
   virtual Duration get_wall_time() = 0;
   virtual uint64_t generate_random() = 0;
   virtual uint64_t get_peak_memory_bytes() = 0;
+  // Returns a function that gives any thread the CPU time of the calling one, while that lives.
+  virtual std::function<Duration()> make_cpu_clock() = 0;
   // How many records each record stands for. Above 1 only in the simulation of hosts, whose smaller datasets
   // must have as many tasks, blocks and batches as the real ones. So sizes are divided by it, and estimates
   // of work multiplied. No result depends on it. See journal/host-simulation.md.

@@ -12,6 +12,9 @@ namespace {
 // An attempt with no progress for this many progress intervals is copied. Each copy of a task doubles that.
 constexpr int kStallFactor = 3;
 constexpr Duration kMinProgressInterval = std::chrono::seconds(1);
+// One large inode or directory has no checkpoint, and a copy would only repeat its work and its memory. So
+// this much CPU time counts as progress too.
+constexpr uint64_t kProgressCpuUs = 100'000;
 constexpr int kMaxStallExponent = 8;
 constexpr size_t kMinCopyLimit = 4;
 constexpr size_t kAttemptsPerCopy = 20;
@@ -184,6 +187,10 @@ void StageScheduler::handle_attempt_report(AttemptReport& report, Duration now) 
     accept_commit(report.id,
                   std::move(report.commits[attempt.accepted_commit_count++ - report.first_commit_index]));
     record_progress(attempt, now);
+  }
+  if (attempt.progress_time == now || report.cpu_us >= attempt.progress_cpu_us + kProgressCpuUs) {
+    attempt.progress_time = now;
+    attempt.progress_cpu_us = report.cpu_us;
   }
   attempt.report_time = now;
   attempt.is_finished = report.is_finished;

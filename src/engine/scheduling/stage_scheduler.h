@@ -96,6 +96,7 @@ class StageScheduler {
     Duration start_time{};
     Duration progress_time{};
     Duration report_time{};
+    uint64_t progress_cpu_us = 0;  // AttemptReport::cpu_us at progress_time.
     std::optional<Duration> yield_request_time;
     uint64_t task_range_index = 0;
     uint64_t next_key = 0;

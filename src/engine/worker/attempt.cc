@@ -311,6 +311,11 @@ class Attempt::Execution : public TaskContext {
 
 void Attempt::run_task_ranges(const JobContext& context, const TaskRegistry& functions,
                               uint64_t memory_bytes) {
+  {
+    const std::function<Duration()> clock = context.runtime.make_cpu_clock();
+    const std::lock_guard lock(mutex_);
+    get_cpu_time_ = [clock, start_time = clock()] { return clock() - start_time; };
+  }
   try {
     if (!is_cancelled_) Execution(*this, context, memory_bytes).run_task_ranges(functions);
   } catch (const Interrupted&) {
@@ -419,6 +424,7 @@ AttemptReport Attempt::build_report() {
           .task_range_index = task_range_index_,
           .next_key = next_key_,
           .progress_ppm = static_cast<uint64_t>(1e6 * get_progress_fraction()),
+          .cpu_us = get_cpu_time_ && !is_finished_ ? static_cast<uint64_t>(get_cpu_time_().count()) : 0,
           .first_commit_index = accepted_commit_count_,
           .commits = {commits_.begin(), commits_.end()},
           .is_finished = is_finished_,

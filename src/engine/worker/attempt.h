@@ -127,6 +127,7 @@ class Attempt {
   ProgressSample latest_progress_;
 
   mutable std::mutex mutex_;
+  std::function<Duration()> get_cpu_time_;  // Since its start. Null until then.
   size_t task_range_count_ = order_.task_ranges.size();
   uint64_t accepted_commit_count_ = 0;
   std::deque<Commit> commits_;  // Those after the accepted ones.
