@@ -18,6 +18,8 @@ constexpr uint64_t kSampleObjectCount = 1000;
 constexpr int kMaxSampledPgCount = 8;
 constexpr uint64_t kStateBytesPerInode = 300;
 constexpr uint64_t kStateBytesPerLaterObject = 36;
+constexpr uint64_t kStateBytesPerRebuiltInode = 200;  // In addition: its repair and its findings.
+constexpr uint64_t kMaxEntriesPerDirfrag = 10'000;    // The default of mds_bal_split_size.
 
 // Object names are hashed, so any range of positions is a random sample of the pool.
 void sample_objects(store::ObjectReader& reader, PoolReport& survey) {
@@ -85,6 +87,20 @@ std::optional<uint64_t> query_available_bytes(store::Cluster& cluster,
   return usage && usage->available_bytes > 0 ? std::optional(usage->available_bytes) : std::nullopt;
 }
 
+// The inodes for which the metadata pool has too few objects to hold a dentry, as after its loss.
+uint64_t count_rebuilt_inodes(const std::vector<PoolReport>& pools) {
+  uint64_t file_count = 0;
+  uint64_t max_dentry_count = 0;
+  for (const PoolReport& survey : pools) {
+    if (survey.is_metadata_pool) {
+      max_dentry_count = kMaxEntriesPerDirfrag * survey.object_count;
+    } else {
+      file_count = std::max(file_count, survey.inode_count);
+    }
+  }
+  return file_count - std::min(file_count, max_dentry_count);
+}
+
 }  // namespace
 
 uint64_t Preflight::count_objects() const {
@@ -142,6 +158,7 @@ Preflight inspect_cluster(const job::Backend& backend, const store::FilesystemIn
     preflight.state_bytes += kStateBytesPerInode * survey.inode_count +
                              kStateBytesPerLaterObject * (survey.object_count - survey.inode_count);
   }
+  preflight.state_bytes += kStateBytesPerRebuiltInode * count_rebuilt_inodes(preflight.pools);
   return preflight;
 }
 

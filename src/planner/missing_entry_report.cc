@@ -11,12 +11,19 @@ namespace {
 // The number of ancestors of a bucket of lost+found, the root included.
 constexpr size_t kBucketDepth = 3;
 
+// The buckets in a bucket take the numbers that follow its own, which no other inode can have.
+bool is_nested_bucket(const Ancestor& directory) {
+  const evidence::Claim& link = directory.row->link;
+  return directory.inode - link.parent <= kBucketsPerDirectory + 1 &&
+         link.name == fmt::format("{:x}", directory.inode);
+}
+
 // The buckets of a replaced job, and their parents, count entries that this job puts into its own buckets.
 // `chain` ends with the root.
 bool is_lost_found_structure(std::span<const Ancestor> chain) {
   const size_t depth = chain.size() - 1;
-  if (depth == 0 || depth > kBucketDepth ||
-      chain.front().row->ownership.value_or(evidence::Ownership{}).uid != 0)
+  if (depth == 0 || chain.front().row->ownership.value_or(evidence::Ownership{}).uid != 0 ||
+      !absl::c_all_of(chain.first(depth - std::min(depth, kBucketDepth)), is_nested_bucket))
     return false;
   const std::string& top_name = chain[depth - 1].row->link.name;
   return (top_name == "lost+found" || top_name.starts_with("lost+found.")) &&

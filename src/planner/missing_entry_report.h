@@ -8,6 +8,9 @@
 
 namespace nsrebuild::planner {
 
+// Further buckets of lost+found go one level down. The margin is for the buckets of other recoveries.
+constexpr size_t kBucketsPerDirectory = 1000;
+
 // The sum of rules::MissingEntries::uncounted_entry_count.
 constexpr std::string_view kUncountedEntryCounter = "uncounted_entries";
 

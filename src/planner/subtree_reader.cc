@@ -1,7 +1,5 @@
 #include "planner/subtree_reader.h"
 
-#include <absl/algorithm/container.h>
-
 #include <set>
 
 #include "evidence/plausibility.h"
@@ -16,6 +14,13 @@ evidence::Ownership get_owner(const cephfs::Dentry& dentry) {
 
 std::optional<cephfs::Time> get_unmoved_birth_time(const cephfs::Inode& inode) {
   return inode.ctime <= inode.mtime ? std::optional(inode.btime) : std::nullopt;
+}
+
+// Returns the inode, and whether the dentry is primary.
+std::optional<std::pair<InodeNumber, bool>> find_added_entry(const EntryChange& change) {
+  if (const auto* put = std::get_if<rules::PutPrimary>(&change)) return std::pair(put->inode, true);
+  if (const auto* put = std::get_if<rules::PutRemote>(&change)) return std::pair(put->inode, false);
+  return std::nullopt;
 }
 
 }  // namespace
@@ -39,16 +44,12 @@ bool SubtreeReader::visit_directory(InodeNumber directory, Traversal& traversal)
   const rules::Resolution resolution = find_resolution(directory).value();
   traversal.has_parent_attributes = resolution.summary.has_value();
   std::set<std::pair<cephfs::Frag, std::string>> removed_keys;
-  std::vector<std::pair<InodeNumber, bool>> added_inodes;  // With whether the dentry is primary.
+  bool has_added_entries = false;
   const uint64_t key = get_inode_key(directory);
   changes_->lookup_records({&key, 1}, [&](uint64_t, const EntryChange& change) {
     if (const auto* removal = std::get_if<rules::RemoveEntry>(&change))
       removed_keys.emplace(removal->frag, removal->omap_key);
-    if (added_inodes.size() > traversal.remaining_entry_count) return;
-    if (const auto* put = std::get_if<rules::PutPrimary>(&change))
-      added_inodes.emplace_back(put->inode, true);
-    if (const auto* put = std::get_if<rules::PutRemote>(&change))
-      added_inodes.emplace_back(put->inode, false);
+    has_added_entries |= find_added_entry(change).has_value();
   });
   for (const evidence::FragmentSummary& fragment : resolution.directory.fragments) {
     const auto is_removed = [&](const std::string& omap_key) {
@@ -57,9 +58,15 @@ bool SubtreeReader::visit_directory(InodeNumber directory, Traversal& traversal)
     const store::ObjectId object = get_dirfrag_object(metadata_pool_, {directory, fragment.frag});
     if (fragment.key_count > 0 && !visit_fragment(object, is_removed, traversal)) return false;
   }
-  return absl::c_all_of(added_inodes, [&](const auto& added) {
-    return visit_entry(added.first, describe_inode(added.first, added.second), traversal);
+  if (!has_added_entries) return true;
+  // A rebuilt directory may have millions, so they are read again instead of being kept.
+  bool continues = true;
+  changes_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
+    if (!continues) return;
+    if (const auto added = find_added_entry(deserialize<EntryChange>(payload)))
+      continues = visit_entry(added->first, describe_inode(added->first, added->second), traversal);
   });
+  return continues;
 }
 
 bool SubtreeReader::visit_fragment(const store::ObjectId& object,

@@ -5,6 +5,7 @@
 #include "engine/groups.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
+#include "planner/missing_entry_report.h"
 #include "planner/stages.h"
 #include "rules/fragments.h"
 
@@ -12,8 +13,6 @@ namespace nsrebuild::planner {
 namespace {
 
 constexpr size_t kEntriesPerBucket = rules::kMaxEntriesPerFragment;
-// Further buckets go one level down. The margin is for the buckets of other recoveries.
-constexpr size_t kBucketsPerDirectory = 1000;
 constexpr evidence::Ownership kRootOnly{0, 0, S_IRWXU};
 
 struct Directory {

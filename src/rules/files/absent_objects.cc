@@ -13,8 +13,6 @@
 namespace nsrebuild::rules {
 namespace {
 
-// 64 TiB in the default layout. It bounds the time for a corrupt size.
-constexpr uint64_t kMaxExaminedObjectCount = uint64_t{1} << 24;
 // Once a file has a finding, this many of its absent objects stand for the rest.
 constexpr uint64_t kSampledObjectCount = 4096;
 constexpr size_t kMaxListedIndexCount = 8;
@@ -119,6 +117,11 @@ std::optional<uint32_t> find_pool_gap(const PoolGaps& gaps, int64_t pool, uint32
   return std::prev(next_gap)->first;
 }
 
+uint64_t get_examined_index_limit(const evidence::IndexRanges& stored_indexes) {
+  constexpr uint64_t kMaxExaminedAbsentCount = uint64_t{1} << 24;
+  return evidence::count_indexes_below(stored_indexes) + kMaxExaminedAbsentCount;
+}
+
 bool IncompleteFile::may_lack_first_object() const {
   if (backtrace_object != BacktraceObject::kPresent) return true;
   return size > 0 && layout.custom && !layout.custom->pool_namespace.empty() &&
@@ -182,7 +185,7 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
   const cephfs::FileLayout layout = evidence::expand_layout(file.layout);
   const BacktraceObject first = file.backtrace_object;
   const uint64_t examined_count =
-      std::min(cephfs::get_object_count(layout, file.size), kMaxExaminedObjectCount);
+      std::min(cephfs::get_object_count(layout, file.size), get_examined_index_limit(file.object_indexes));
   uint64_t object_count = 0;
   uint64_t byte_count = 0;
   std::vector<uint64_t> listed_indexes;

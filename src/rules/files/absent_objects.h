@@ -86,6 +86,10 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
 // losses.
 void exclude_lost_unlink(IncompleteFile& file);
 
+// Returns the index from which a file's objects are not examined. It bounds the time for a corrupt size.
+// Stored objects do not count, so only a file that lacks over 2^24 objects reaches it.
+uint64_t get_examined_index_limit(const evidence::IndexRanges& stored_indexes);
+
 // `is_in_damaged_pg` tells whether the PG of the data object with an index is known to have lost objects.
 // `stored_marker` is the value of kLossMarkerXattr, if the file has it.
 // Returns nullopt if nothing suggests that an absent object is not a hole.

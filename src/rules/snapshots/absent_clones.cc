@@ -1,12 +1,10 @@
 #include "rules/snapshots/absent_clones.h"
 
+#include "rules/files/absent_objects.h"
 #include "rules/snapshots/snapshot_resolution.h"
 
 namespace nsrebuild::rules {
 namespace {
-
-// It bounds the time for a corrupt size.
-constexpr uint64_t kMaxExaminedObjectCount = uint64_t{1} << 24;
 
 // The snapshots in `range` of the location's directory read `size` bytes from the file's objects.
 struct SnapshotSize {
@@ -48,7 +46,7 @@ std::vector<SnapshotSize> list_snapshot_sizes(const Resolution& resolution) {
 }
 
 uint64_t count_objects(const cephfs::FileLayout& layout, uint64_t size) {
-  return size == 0 ? 0 : std::min(cephfs::get_object_count(layout, size), kMaxExaminedObjectCount);
+  return size == 0 ? 0 : cephfs::get_object_count(layout, size);
 }
 
 // Returns the lowest index in [index, end_index) of an object that may be lost, or `end_index`.
@@ -97,8 +95,10 @@ std::map<EntryLocation, SnapIds> find_absent_clones(const SnapshotContext& conte
   uint64_t end_index = 0;
   for (const SnapshotSize& snapshot : sizes)
     end_index = std::max(end_index, count_objects(layout, snapshot.size));
+  end_index = std::min(end_index, get_examined_index_limit(resolution.snapshots.object_ranges));
   const uint64_t lost_index = find_lost_index(
       context, resolution, layout, is_live ? count_objects(layout, resolution.file.size) : 0, end_index);
+  if (lost_index >= end_index) return absent;
   for (const SnapshotSize& snapshot : sizes) {
     if (count_objects(layout, snapshot.size) > lost_index) add_snapshots(snapshot.location, snapshot.range);
   }

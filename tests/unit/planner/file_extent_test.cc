@@ -239,6 +239,17 @@ TEST(SparseFileTest, AbsentObjectsAreSampledOnceThereIsAFinding) {
   EXPECT_THAT(note.value().loss_marker, ::testing::EndsWith("+"));
 }
 
+TEST(SparseFileTest, LostObjectNearTheEndOfAFileOf100TerabytesIsReported) {
+  constexpr uint64_t kObjectCount = 24'000'000;
+  constexpr uint64_t kLostIndex = kObjectCount - 2;
+  const rules::IncompleteFile file{.layout = {kDataPool},
+                                   .size = kObjectCount * kObjectSize,
+                                   .object_indexes = {{0, kLostIndex}, {kLostIndex + 1, 1}}};
+  const auto note = rules::classify_absent_objects(file, [](uint64_t) { return true; });
+  ASSERT_TRUE(note);
+  EXPECT_EQ(note->detail, fmt::format("{} bytes in object {}", kObjectSize, kLostIndex));
+}
+
 // /a/b has lost its attributes. Its `layout` xattr names the RADOS namespace "xattr".
 class DirectoryLayoutTest : public FindingTest {
  protected:

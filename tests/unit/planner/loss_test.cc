@@ -87,6 +87,31 @@ TEST_F(LossTest, UnwrittenDirectoryOfLostAndFoundLacksNoEntries) {
   EXPECT_EQ(list_losses(LossKind::kMissing), Losses{});
 }
 
+// Above 10 million lost inodes, a job puts buckets into a bucket. A lost directory without a known name is
+// also named by its number, but that is not among those that follow its bucket's.
+TEST_F(LossTest, NestedBucketLacksNoEntriesButALostDirectoryInABucketDoes) {
+  const auto add_root_directory = [&](InodeNumber parent, std::string name = "") {
+    if (name.empty()) name = fmt::format("{:x}", fs.allocate_inode() + 1);
+    const InodeNumber directory = fs.add_directory(parent, name);
+    edit_inode(parent, name, [](cephfs::Inode& inode) { inode.uid = 0; });
+    return directory;
+  };
+  const InodeNumber outer_bucket =
+      add_root_directory(add_root_directory(add_root_directory(kRoot, "lost+found"), "no-backtrace"));
+  const InodeNumber inner_bucket = add_root_directory(outer_bucket);
+  for (int index = 0; index < 2000; ++index) fs.allocate_inode();
+  const InodeNumber lost = add_root_directory(outer_bucket);
+  fs.recover();
+  for (const InodeNumber directory : {inner_bucket, lost}) {
+    edit_inode(outer_bucket, fmt::format("{:x}", directory),
+               [](cephfs::Inode& inode) { ++inode.dirstat.file_count; });
+    remove_dirfrag(directory);
+  }
+  recover_and_verify();
+  EXPECT_FALSE(outcome.list_codes(inner_bucket).contains("entries-missing"));
+  EXPECT_TRUE(outcome.list_codes(lost).contains("entries-missing"));
+}
+
 TEST_F(LossTest, FnodeRevealsARemovedKey) {
   fs.add_link(directory_b, "link", file);
   fs.recover();
