@@ -1,7 +1,6 @@
 #include "planner/name_emitter.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "rules/location/number_use.h"
 #include "rules/location/shared_numbers.h"
@@ -26,6 +25,20 @@ std::optional<rules::AttributeCopy> describe_attribute_copy(const Resolution& re
   if (evidence.journal_primary->rank == evidence::kEarlierJobRank) return std::nullopt;
   if (!resolution.snapshots.source_location) copy.journal_rank = evidence.journal_primary->rank;
   return copy;
+}
+
+// Whether the dentry at `address` is the claim of a hard link or, with `is_linked`, of the inode's location.
+bool is_stored_candidate(const Resolution& resolution, bool is_linked,
+                         const evidence::DentryAddress& address) {
+  const auto has_address = [&](const evidence::Claim& claim) {
+    return claim.source == evidence::Source::kDentry && claim.parent == address.parent &&
+           claim.source_object == address.frag.value && claim.name == address.name;
+  };
+  if (is_linked && has_address(*resolution.location)) return true;
+  const auto link = absl::c_partition_point(resolution.remote_links, [&](const rules::RemoteLink& other) {
+    return std::tie(other.claim.parent, other.claim.name) < std::tie(address.parent, address.name);
+  });
+  return link != resolution.remote_links.end() && has_address(link->claim);
 }
 
 }  // namespace
@@ -90,16 +103,13 @@ bool NameEmitter::is_current_peer_link(const rules::RemoteLink& link, const Inod
 // a conflict. That of a renumbered inode does, since the dentry has the former number.
 void NameEmitter::emit_links(const Resolution& resolution, const InodeEvidence& evidence) {
   const bool is_linked = resolution.presence <= Presence::kJournalOnly && !resolution.lost_reason;
-  absl::flat_hash_set<std::tuple<InodeNumber, uint64_t, std::string>> stored_candidates;
   const auto enter_claim = [&](rules::Candidate candidate) {
     const evidence::Claim& claim = candidate.claim;
     if (claim.source == evidence::Source::kDentry && evidence.is_renumbered()) {
       emitter_.emit_candidate({.inode = resolution.inode,
                                .claim = claim,
                                .dentry = evidence::StoredPrimary{{}, *resolution.summary}});
-    } else if (claim.source == evidence::Source::kDentry) {
-      stored_candidates.emplace(claim.parent, claim.source_object, claim.name);
-    } else {
+    } else if (claim.source != evidence::Source::kDentry) {
       emitter_.emit_candidate(std::move(candidate));
     }
   };
@@ -136,7 +146,7 @@ void NameEmitter::emit_links(const Resolution& resolution, const InodeEvidence& 
   for (const rules::StoredLink& link : resolution.stored_links) {
     const evidence::DentryAddress& address = link.address;
     if (address.parent != 0 &&
-        !stored_candidates.contains({address.parent, address.frag.value, address.name})) {
+        (evidence.is_renumbered() || !is_stored_candidate(resolution, is_linked, address))) {
       emit_name(address.parent, {address.name, rules::ObsoleteDentry{address.frag, false, resolution.inode}});
     }
   }

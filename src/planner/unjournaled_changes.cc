@@ -30,13 +30,13 @@ bool changes_any_name(const std::set<Location>& names, const rules::Resolution& 
     return true;
   // The MDS purges or reintegrates a stray without a journaled removal of its dentry.
   const bool is_stray = resolution.is_unlinked_everywhere || cephfs::is_stray_directory(primary.first);
+  std::set<Location> unlinked_names = names;
+  for (const rules::RemoteLink& kept : resolution.remote_links)
+    unlinked_names.erase({kept.claim.parent, kept.claim.name});
   const auto is_unjournaled_removal = [&](const rules::StoredLink& link) {
     const Location removed{link.address.parent, link.address.name};
-    return names.contains(removed) && !(is_stray && cephfs::is_stray_directory(removed.first)) &&
-           (removed != primary || !placement.exists || placement.lost_reason) &&
-           absl::c_none_of(resolution.remote_links, [&](const rules::RemoteLink& kept) {
-             return removed == Location{kept.claim.parent, kept.claim.name};
-           });
+    return unlinked_names.contains(removed) && !(is_stray && cephfs::is_stray_directory(removed.first)) &&
+           (removed != primary || !placement.exists || placement.lost_reason);
   };
   return absl::c_any_of(placement.removed_links, is_unjournaled_removal) ||
          absl::c_any_of(placement.added_remotes, [&](const auto& added) {

@@ -1,6 +1,7 @@
 #include "rules/placement.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/container/btree_set.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -230,7 +231,7 @@ class InodePlacer {
   }
 
   DentrySource find_replaced_link() const {
-    if (promoted_ != nullptr) return promoted_->source;
+    if (promoted_ != nullptr) return promoted_->get_source();
     const auto found = absl::c_find_if(resolution_.stored_links, [&](const StoredLink& link) {
       return !link.is_primary && location_ != nullptr &&
              Location(link.address.parent, link.address.name) == get_location(*location_);
@@ -352,7 +353,7 @@ class InodePlacer {
       rewritten_remotes_.insert(location);
       placement_.added_remotes.emplace_back(
           location.first, PutRemote{link->claim.name, resolution_.inode, resolution_.file_type,
-                                    link->claim.version, link->source, !has_valid_first});
+                                    link->claim.version, link->get_source(), !has_valid_first});
       add_link_finding(location,
                        misplaced_.contains(location) ? Finding::kDentryMisplaced
                        : has_valid_first             ? Finding::kLinkRestored
@@ -410,7 +411,7 @@ class InodePlacer {
   const Claim* location_ = nullptr;  // Null for lost+found.
   const RemoteLink* promoted_ = nullptr;
   std::vector<const RemoteLink*> remotes_;  // The surviving links other than `promoted_`.
-  std::set<Location> kept_remotes_;
+  absl::btree_set<Location> kept_remotes_;
   std::set<Location> rewritten_remotes_;
   std::vector<FindingNote> notes_;
   Placement placement_;

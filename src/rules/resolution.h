@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "audit/finding.h"
+#include "base/heap_optional.h"
 #include "evidence/records.h"
 #include "rules/snapshots/snapshot_state.h"
 
@@ -39,15 +40,20 @@ struct StoredLink {
   NSREBUILD_FIELDS(address, usage, is_primary, first)
 };
 
-// A hard link other than the primary dentry.
+// A hard link other than the primary dentry. An inode may have millions, so its size matters.
 struct RemoteLink {
   Claim claim;
-  DentrySource source;
+  HeapOptional<DentrySource> other_source;  // Absent if the source is the stored dentry that `claim` names.
+  SnapId first = cephfs::kFirstSnapId;      // At least kSnapIdLimit if it is invalid.
   uint8_t file_type = 0;
-  SnapId first = cephfs::kFirstSnapId;       // At least kSnapIdLimit if it is invalid.
   bool changes_first = false;                // The stored dentry is an earlier link of the same name.
   std::optional<cephfs::Time> rename_stamp;  // As in Resolution.
-  NSREBUILD_FIELDS(claim, source, file_type, first, changes_first, rename_stamp)
+  NSREBUILD_FIELDS(claim, other_source, first, file_type, changes_first, rename_stamp)
+
+  DentrySource get_source() const {
+    if (other_source) return *other_source.copy_value();
+    return {evidence::DentryAddress{claim.parent, {static_cast<uint32_t>(claim.source_object)}, claim.name}};
+  }
 };
 
 // What accompanies a new truncate_seq. The values are stored.

@@ -170,9 +170,9 @@ Presence resolve_presence(const InodeEvidence& evidence, const Settings& setting
 
 RemoteLink make_journaled_link(const evidence::JournalRemote& remote) {
   return {{remote.parent, remote.name, remote.version, Source::kJournal, remote.rank},
-          {std::nullopt, remote.encoded_dentry},
-          remote.file_type,
-          remote.first};
+          std::optional(DentrySource{.encoded_dentry = remote.encoded_dentry}),
+          remote.first,
+          remote.file_type};
 }
 
 // Adds the links that only an import has journaled, unless they would exceed the `link_count` hard links that
@@ -192,19 +192,21 @@ void add_imported_links(const InodeEvidence& evidence, int64_t link_count, std::
 }
 
 void collect_links(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
+  resolution.stored_links.reserve(evidence.stored_primaries.size() + evidence.stored_remotes.size());
   for (const evidence::StoredPrimary& primary : evidence.stored_primaries) {
     resolution.stored_links.push_back(
         {primary.address, evidence::get_summary_usage(primary.summary), true, primary.summary.first});
   }
   std::vector<RemoteLink>& links = resolution.remote_links;
+  links.reserve(evidence.stored_remotes.size() + evidence.journal_remotes.size());
   for (const evidence::StoredRemote& remote : evidence.stored_remotes) {
     const evidence::DentryAddress& address = remote.address;
     resolution.stored_links.push_back({address, {.entry_files = 1}, false, remote.first});
     links.push_back(
         {{address.parent, address.name, remote.fnode_version, Source::kDentry, address.frag.value},
-         {address},
-         remote.file_type,
-         remote.first});
+         {},
+         remote.first,
+         remote.file_type});
   }
   for (const evidence::JournalRemote& remote : evidence.journal_remotes)
     links.push_back(make_journaled_link(remote));
@@ -230,7 +232,7 @@ void collect_links(const InodeEvidence& evidence, const Settings& settings, Reso
   for (size_t index = 1, strongest = 0; index < links.size(); ++index) {
     if (get_location(links[index].claim) != get_location(links[strongest].claim)) strongest = index;
     links[strongest].changes_first |=
-        links[index].source.address && links[index].first != links[strongest].first;
+        links[index].claim.source == Source::kDentry && links[index].first != links[strongest].first;
   }
   links.erase(std::unique(links.begin(), links.end(),
                           [&](const RemoteLink& left, const RemoteLink& right) {

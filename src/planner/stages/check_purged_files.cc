@@ -146,7 +146,7 @@ void list_displaced_files(engine::TaskContext& context) {
       for (const LinkDecision& decision : collisions) {
         emitter.emit_record(
             kDisplacedFilesDataset, decision.winner_inode,
-            DisplacedFile{decision.parent, decision.name, get_key_inode(key), decision.dentry});
+            DisplacedFile{decision.parent, decision.name, get_key_inode(key), decision.dentry.copy_value()});
       }
     }
   });

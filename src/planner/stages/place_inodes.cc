@@ -109,7 +109,7 @@ void resolve_intact_files(std::span<const IntactFile> files, engine::TaskContext
   reads.execute(context.get_store());
   for (const IntactFile& file : files) {
     evidence::InodeEvidence evidence{file.inode};
-    evidence.add_record(file.decisions.front().dentry.value());
+    evidence.add_record(file.decisions.front().dentry.copy_value().value());
     for (const int64_t pool : settings.data_pools) {
       const auto& xattrs = reads.get_result(get_backtrace_object(pool, file.inode)).xattrs;
       const auto bytes = xattrs.find(cephfs::kBacktraceXattr);

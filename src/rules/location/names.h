@@ -33,7 +33,7 @@ struct LinkDecision {
   std::optional<Claim> winner;  // The claim or null dentry that took the name.
   InodeNumber winner_inode = 0;
   evidence::Rule rule = evidence::Rule::kOnlyLocation;
-  std::optional<evidence::StoredPrimary>
+  HeapOptional<evidence::StoredPrimary>
       dentry;  // For a stored primary dentry: its inode may have no Resolution.
   FindingNote note;
   bool is_replaced = false;  // A journal has a later dentry at the name of this stored or journaled one.

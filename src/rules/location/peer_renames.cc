@@ -112,11 +112,12 @@ void add_renamed_links(const InodeEvidence& evidence, const Settings& settings, 
   for (const evidence::PeerRename& rename : renames) names.erase({rename.source_parent, rename.source_name});
   for (auto rename = renames.rbegin(); rename != renames.rend() && std::ssize(names) < link_count; ++rename) {
     if (!names.emplace(rename->parent, rename->name).second) continue;
+    const DentrySource source{.encoded_dentry = cephfs::encode_dentry(cephfs::make_remote_dentry(
+                                  evidence.inode, rename->remote_type, rename->version))};
     links.push_back({.claim = {rename->parent, rename->name, 0, Source::kJournal, rename->rank},
-                     .source = {.encoded_dentry = cephfs::encode_dentry(cephfs::make_remote_dentry(
-                                    evidence.inode, rename->remote_type, rename->version))},
-                     .file_type = rename->remote_type,
+                     .other_source = std::optional(source),
                      .first = rename->version,
+                     .file_type = rename->remote_type,
                      .rename_stamp = rename->stamp});
   }
 }

@@ -364,8 +364,9 @@ bool apply_new_parents(Resolution& resolution, std::vector<LinkDecision>& decisi
       if (reference.parent == decision.parent) reference.parent = decision.winner_inode;
     }
     for (RemoteLink& link : resolution.remote_links) {
-      if (link.claim.parent == decision.parent && link.claim.name == decision.name)
-        link.claim.parent = decision.winner_inode;
+      if (link.claim.parent != decision.parent || link.claim.name != decision.name) continue;
+      link.other_source = std::optional(link.get_source());
+      link.claim.parent = decision.winner_inode;
     }
   }
   return is_moved;

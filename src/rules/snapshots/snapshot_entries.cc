@@ -13,14 +13,6 @@ struct RemovedDentry {
   bool is_stored = false;  // Otherwise only a journal has it.
 };
 
-const JournaledRemoval* find_journaled_removal(const SnapshotContext& context,
-                                               const EntryLocation& location) {
-  const auto found = absl::c_find_if(context.journaled_removals, [&](const JournaledRemoval& removal) {
-    return !removal.is_dirfrag_newer && get_entry_location(removal) == location;
-  });
-  return found == context.journaled_removals.end() ? nullptr : &*found;
-}
-
 class EntryLocator {
  public:
   explicit EntryLocator(InodeSnapshots& inode)
@@ -76,12 +68,20 @@ class EntryLocator {
     return last + 1;
   }
 
+  // Most inodes need no lookup, so the first one builds the index.
+  const RemoteLink* find_link(const EntryLocation& location) const {
+    if (!links_) {
+      links_.emplace();
+      for (const RemoteLink& link : resolution_.remote_links)
+        links_->add_record(link.claim.parent, link.claim.name, link);
+    }
+    return links_->find_record(location, [](const RemoteLink&) { return true; });
+  }
+
   // Returns the `first` of the inode's own hard link at `location`, or 0.
   SnapId find_link_first(const EntryLocation& location) const {
-    for (const RemoteLink& link : resolution_.remote_links) {
-      if (get_entry_location(link.claim) == location) return link.first;
-    }
-    return state_.replaced_link_first;
+    const RemoteLink* link = find_link(location);
+    return link != nullptr ? link->first : state_.replaced_link_first;
   }
 
   bool is_rename_dated() const {
@@ -156,8 +156,10 @@ class EntryLocator {
     }
     for (const RemoteLink& link : resolution_.remote_links) {
       if (count_stored_links(resolution_, link.claim, false) == 0 &&
-          (context_.history.has_damaged_journal || placement_.lost_reason))
-        dentries.push_back({get_entry_location(link.claim), link.first, View{&link.source, true}});
+          (context_.history.has_damaged_journal || placement_.lost_reason)) {
+        const View view{&entries_.addresses.emplace_back(link.get_source()), true};
+        dentries.push_back({get_entry_location(link.claim), link.first, view});
+      }
     }
     return dentries;
   }
@@ -178,7 +180,7 @@ class EntryLocator {
   SnapId find_successor_first(const RemovedDentry& dentry) const {
     const EntryLocation& location = dentry.location;
     const bool is_rewritten = rewritten_links_.contains(location);
-    const JournaledRemoval* removal = find_journaled_removal(context_, location);
+    const JournaledRemoval* removal = inode_.find_journaled_removal(location);
     if (!context_.history.has_damaged_journal) {
       if (is_rewritten || inode_.is_removal_recorded(location)) return 0;
     } else if (!dentry.is_stored && removal == nullptr && inode_.is_removal_recorded(location)) {
@@ -220,9 +222,11 @@ class EntryLocator {
 
   // Whether a surviving snapshot dentry replaces the inode's dentry at `location` in the snapshot `id`.
   bool has_copy(const EntryLocation& location, SnapId id, bool is_hard_link) const {
-    return absl::c_any_of(state_.references, [&](const evidence::SnapshotReference& reference) {
+    const auto is_copy = [&](const evidence::SnapshotReference& reference) {
       return reference.range.contains(id) && is_copy_of(reference, location, is_hard_link);
-    });
+    };
+    return is_hard_link ? references_.find_record(location, is_copy) != nullptr
+                        : absl::c_any_of(state_.references, is_copy);
   }
 
   // No snapshot loses an entry whose stored dentry survived: until a surviving record replaces the dentry,
@@ -246,14 +250,12 @@ class EntryLocator {
   // An intact dirfrag that was stored after the MDS replaced `dentry` has every copy of it.
   bool is_replacement_stored(const OutdatedDentry& dentry) const {
     const EntryLocation& location = dentry.location;
-    const auto is_stored_removal = [&](const JournaledRemoval& removal) {
-      return removal.is_dirfrag_newer && get_entry_location(removal) == location;
-    };
     const auto is_later_link = [&](const StoredLink& link) {
       return get_entry_location(link.address) == location && link.first > dentry.range.first;
     };
     return !context_.get_realm(location.parent).has_lost_entries &&
-           (absl::c_any_of(context_.journaled_removals, is_stored_removal) ||
+           (inode_.removals.find_record(location, std::mem_fn(&JournaledRemoval::is_dirfrag_newer)) !=
+                nullptr ||
             absl::c_any_of(resolution_.stored_links, is_later_link));
   }
 
@@ -264,11 +266,9 @@ class EntryLocator {
     const EntryLocation& location = dentry.location;
     SnapId end_id = location == entries_.head && !entries_.is_first_inferred ? inode_.get_head_first()
                                                                              : cephfs::kHeadSnapId;
-    if (const JournaledRemoval* removal = find_journaled_removal(context_, location))
+    if (const JournaledRemoval* removal = inode_.find_journaled_removal(location))
       end_id = std::min(end_id, removal->next_first);
-    for (const RemoteLink& link : resolution_.remote_links) {
-      if (get_entry_location(link.claim) == location) end_id = std::min(end_id, link.first);
-    }
+    if (const RemoteLink* link = find_link(location)) end_id = std::min(end_id, link->first);
     for (const SnapId id :
          evidence::select_snap_ids(context_.get_realm(location.parent).visible_snap_ids, dentry.range)) {
       if (id >= end_id || entries_.located_ids.contains(id) || has_copy(location, id, false)) continue;
@@ -321,7 +321,7 @@ class EntryLocator {
   // The snapshots in `range` that may have had the inode at `location`, since no surviving dentry has it
   // elsewhere or has ended that name.
   SnapIds list_unrecorded_snapshots(const EntryLocation& location, SnapRange range) const {
-    const JournaledRemoval* removal = find_journaled_removal(context_, location);
+    const JournaledRemoval* removal = inode_.find_journaled_removal(location);
     const SnapId end_id = std::min(inode_.has_recorded_first() ? summary_->first : cephfs::kHeadSnapId,
                                    removal != nullptr ? removal->next_first : cephfs::kHeadSnapId);
     SnapIds ids;
@@ -393,6 +393,8 @@ class EntryLocator {
   const Placement& placement_;
   SnapshotEntries& entries_;
   std::set<EntryLocation> rewritten_links_;
+  LocationIndex<evidence::SnapshotReference> references_ = index_by_location(state_.references);
+  mutable std::optional<LocationIndex<RemoteLink>> links_;
 };
 
 }  // namespace
@@ -417,14 +419,18 @@ bool InodeSnapshots::has_primary_copy(SnapId id) const {
   });
 }
 
+const JournaledRemoval* InodeSnapshots::find_journaled_removal(const EntryLocation& location) const {
+  return removals.find_record(location, std::not_fn(&JournaledRemoval::is_dirfrag_newer));
+}
+
 bool InodeSnapshots::is_removal_recorded(const EntryLocation& location) const {
-  return find_journaled_removal(context, location) != nullptr ||
-         absl::c_any_of(context.decisions, [&](const LinkDecision& decision) {
-           return (decision.kind == LinkDecision::kEvicted || decision.kind == LinkDecision::kSuperseded) &&
-                  (decision.reason == Finding::kUnlinked ||
-                   (decision.winner && decision.winner->source <= Source::kDentry)) &&
-                  get_entry_location(decision) == location;
-         });
+  const auto is_removal = [](const LinkDecision& decision) {
+    return (decision.kind == LinkDecision::kEvicted || decision.kind == LinkDecision::kSuperseded) &&
+           (decision.reason == Finding::kUnlinked ||
+            (decision.winner && decision.winner->source <= Source::kDentry));
+  };
+  return find_journaled_removal(location) != nullptr ||
+         decisions.find_record(location, is_removal) != nullptr;
 }
 
 void locate_snapshot_entries(InodeSnapshots& inode) { EntryLocator(inode).locate_entries(); }

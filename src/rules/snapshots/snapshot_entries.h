@@ -1,6 +1,8 @@
 // Decides at which locations each snapshot shows one inode after its placement.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 #include <set>
 
@@ -29,8 +31,39 @@ struct SnapshotEntries {
   // The snapshots for which no record shows whether the location had the inode, with or without a view.
   std::map<EntryLocation, SnapIds> uncertain_ids;
   SnapIds dropped_ids;                 // Those of them that lose a stored dentry.
-  std::deque<DentrySource> addresses;  // The sources of the views of stored dentries.
+  std::deque<DentrySource> addresses;  // The sources of the views, except Resolution::source.
 };
+
+// Finds the records of one location among those of an inode, which may have millions of links.
+template <class Record>
+class LocationIndex {
+ public:
+  // `name` and `record` must outlive the index.
+  void add_record(InodeNumber parent, std::string_view name, const Record& record) {
+    records_.emplace(Key(parent, name), &record);
+  }
+
+  // Returns the first added record at `location` that satisfies `predicate`, or null.
+  template <class Predicate>
+  const Record* find_record(const EntryLocation& location, Predicate predicate) const {
+    for (auto [entry, end] = records_.equal_range(Key(location.parent, location.name)); entry != end;
+         ++entry) {
+      if (predicate(*entry->second)) return entry->second;
+    }
+    return nullptr;
+  }
+
+ private:
+  using Key = std::pair<InodeNumber, std::string_view>;
+  absl::btree_multimap<Key, const Record*> records_;
+};
+
+template <class Records>
+auto index_by_location(const Records& records) {
+  LocationIndex<typename Records::value_type> index;
+  for (const auto& record : records) index.add_record(record.parent, record.name, record);
+  return index;
+}
 
 // What the rules for one inode's snapshots read.
 struct InodeSnapshots {
@@ -39,6 +72,8 @@ struct InodeSnapshots {
   const SnapshotFileSizes& file_sizes;
   const Placement& placement;
   SnapshotEntries entries;
+  LocationIndex<JournaledRemoval> removals = index_by_location(context.journaled_removals);
+  LocationIndex<LinkDecision> decisions = index_by_location(context.decisions);
 
   bool is_valid_first(SnapId first) const { return first <= context.history.max_first; }
   bool has_recorded_first() const { return resolution.summary && is_valid_first(resolution.summary->first); }
@@ -48,6 +83,7 @@ struct InodeSnapshots {
   SnapshotFileSize get_file_size(SnapId id) const;
   // A primary snapshot dentry locates the inode at every id in its range, also those of other realms.
   bool has_primary_copy(SnapId id) const;
+  const JournaledRemoval* find_journaled_removal(const EntryLocation& location) const;
   // Whether an event or a dirfrag survives in which an MDS removed the inode's dentry at `location`.
   bool is_removal_recorded(const EntryLocation& location) const;
 };
