@@ -6,7 +6,7 @@ import pytest
 
 from harness import damage
 from harness.objects import format_object_name
-from test_large_dentries import measure_peak_memory
+from harness.memory import measure_peak_memory
 from test_large_file_memory import measure_plan_peak
 
 SNAPSHOT_COUNT = 60

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from test_large_dentries import measure_peak_memory
+from harness.memory import measure_peak_memory
 
 FILE_COUNT = 16_000
 DEFAULT_LIMIT_MIB = 1024

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import damage
-from test_large_dentries import measure_peak_memory
+from harness.memory import measure_peak_memory
 
 OBJECT_COUNT = 140_000
 WRITES_IN_FLIGHT = 256

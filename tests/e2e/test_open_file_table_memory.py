@@ -4,7 +4,7 @@ import pytest
 import rados
 
 from harness.objects import read_omap
-from test_large_dentries import measure_peak_memory
+from harness.memory import measure_peak_memory
 
 # An MDS fills each object up to the default osd_deep_scrub_large_omap_object_key_threshold.
 FULL_KEY_COUNT = 200_000
