@@ -342,6 +342,8 @@ admin::Preflight inspect_job_start(const job::Backend& backend, const job::JobSe
                                    const store::FilesystemInfo& filesystem, const JobOptions& options) {
   const auto [counter, state_pool_name] = find_job_counter(backend, selector);
   admin::Preflight preflight = admin::inspect_cluster(backend, filesystem, state_pool_name);
+  if (!backend.cluster.find_pool(state_pool_name))
+    backend.cluster.probe_pg_limit(state_pool_name, backend.cluster.get_pool(filesystem.metadata_pool));
   std::optional<PreviousJob> previous =
       counter ? read_previous_job(backend, *counter, filesystem) : std::nullopt;
   if (previous && previous->is_unfinished()) previous->stale_reason = read_outside_write(previous->job);

@@ -37,6 +37,11 @@ PoolInfo parse_pool(const Json& pool) {
           .data_filesystem_name = cephfs_tags.value("data", "")};
 }
 
+Json query_crush_rule(RadosClient& client, const PoolInfo& pool) {
+  return find_element(client.run_monitor_query({{"prefix", "osd crush rule dump"}}), "rule_id",
+                      pool.crush_rule);
+}
+
 uint32_t count_rule_osds(RadosClient& client, const Json& rule) {
   std::set<int32_t> osds;
   for (const Json& step : rule.at("steps")) {
@@ -50,8 +55,7 @@ uint32_t count_rule_osds(RadosClient& client, const Json& rule) {
 // A metadata pool's rule often selects a few SSDs, and an OSD activates no PG beyond its hard limit.
 void create_pool(RadosClient& client, const std::string& name, const PoolInfo& model, uint32_t pg_count) {
   constexpr uint32_t kMaxPgReplicasPerOsd = 48;
-  const Json rule = find_element(client.run_monitor_query({{"prefix", "osd crush rule dump"}}), "rule_id",
-                                 model.crush_rule);
+  const Json rule = query_crush_rule(client, model);
   const uint32_t max_pg_count = count_rule_osds(client, rule) * kMaxPgReplicasPerOsd / model.size;
   for (pg_count = std::min(pg_count, std::bit_floor(std::max(max_pg_count, 1U)));; pg_count /= 2) {
     try {
@@ -77,6 +81,32 @@ std::vector<PoolInfo> list_pools(RadosClient& client) {
   std::vector<PoolInfo> pools;
   for (const Json& pool : query_pools(client)) pools.push_back(parse_pool(pool));
   return pools;
+}
+
+// The monitors reject an erasure-coded pool with a replicated rule, but only after they have checked the
+// limit.
+void probe_pg_limit(RadosClient& client, const std::string& name, const PoolInfo& model) {
+  constexpr int kReplicatedType = 1;
+  const Json rule = query_crush_rule(client, model);
+  // They would create a missing default profile.
+  const Json profiles = client.run_monitor_query({{"prefix", "osd erasure-code-profile ls"}});
+  if (rule.at("type") != kReplicatedType || std::ranges::count(profiles, Json("default")) == 0) return;
+  try {
+    client.run_monitor_command({{"prefix", "osd pool create"},
+                                {"pool", name},
+                                {"pg_num", 1},
+                                {"pgp_num", 1},
+                                {"pool_type", "erasure"},
+                                {"erasure_code_profile", "default"},
+                                {"rule", rule.at("rule_name")}});
+  } catch (const StoreError& error) {
+    if (error.get_error_number() == ETIMEDOUT) throw;
+    if (error.get_error_number() != ERANGE) return;
+    throw Error(fmt::format("mon_max_pg_per_osd leaves no PG for the state pool '{}'; raise it, or name an "
+                            "existing pool with --state-pool",
+                            name),
+                ExitCode::kRefused);
+  }
 }
 
 std::pair<PoolInfo, bool> create_pool_like(RadosClient& client, Cluster& cluster, const std::string& name,
