@@ -68,9 +68,9 @@ def pytest_addoption(parser):
     )
     parser.addoption(
         "--bit-flip-seeds",
-        default="0:0",
+        default="0:4",
         metavar="FIRST:END",
-        help="the seeds of test_random_bit_flips.py, whose OSDs fail differently in each run (default: none)",
+        help="the seeds of test_random_bit_flips.py; odd ones scan through librados (default: %(default)s)",
     )
     parser.addoption(
         "--require-snapshots",

@@ -42,18 +42,25 @@ def test_recovery_gives_the_fault_free_tree(start_cluster, bit_flip_seed):
     pool, name, value = choose_value(cluster, expected, generator)
     primary, *replicas = locate_object(cluster, name, pool)[1]
     osd = generator.choice([primary, primary, *replicas[:1]])
+    values, is_primary = {value}, osd == primary
+    for _ in range(generator.randrange(3)):
+        pool, name, value = choose_value(cluster, expected, generator)
+        if osd in (osds := locate_object(cluster, name, pool)[1]):
+            values.add(value)
+            is_primary |= osd == osds[0]
     cluster.expect_abort(f"osd.{osd}")
     stop_osd(cluster, osd)
     compact_tables(cluster, osd)
     cluster.start_daemons(f"osd.{osd}")
     wait_until_peered(cluster)
-    flip_bit_in_value(cluster, osd, value)
+    for value in values:
+        flip_bit_in_value(cluster, osd, value)
 
     options = ("--scan-path", "agent" if bit_flip_seed % 2 else "auto", "--keep-offline")
     result = cluster.recover_filesystem(*options, expected_code=None)
     assert result.returncode in (0, EXIT_REFUSED), result.stderr
     is_running = is_osd_running(cluster, osd)
-    print(f"outcome: {name} {osd == primary=} {result.returncode=} {is_running=}")
+    print(f"outcome: {len(values)=} {is_primary=} {result.returncode=} {is_running=}")
     if is_running:
         stop_osd(cluster, osd)
     if result.returncode == EXIT_REFUSED:

@@ -4,14 +4,13 @@ import re
 import signal
 import subprocess
 
-from harness.process import NSREBUILD
+from harness.process import NSREBUILD, NSREBUILD_CRASH_PATTERN
 
 # No test sends these.
 CRASH_SIGNALS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT, signal.SIGFPE, signal.SIGILL, signal.SIGSYS}
-# The first is of Ceph's daemons, and the second of nsrebuild. A daemon's later dump of its log has a prefix.
-CRASH_PATTERN = re.compile(
-    rb"^\*\*\* (Caught signal \((Aborted|Segm|Bus|Floating|Illegal)|SIG[A-Z]+ received)", re.M
-)
+# A Ceph daemon's later dump of its log has a prefix.
+DAEMON_CRASH_PATTERN = r"^\*\*\* Caught signal \((Aborted|Segm|Bus|Floating|Illegal)"
+CRASH_PATTERN = re.compile(f"{DAEMON_CRASH_PATTERN}|{NSREBUILD_CRASH_PATTERN}".encode(), re.M)
 CONTEXT_BYTES = 3000
 
 

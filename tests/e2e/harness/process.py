@@ -14,6 +14,8 @@ E2E_DIRECTORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = Path(os.environ.get("NSREBUILD_BUILD_DIR", E2E_DIRECTORY.parents[1] / "build")).resolve()
 NSREBUILD = BUILD_DIRECTORY / "nsrebuild"
 NSREBUILD_LAB = BUILD_DIRECTORY / "nsrebuild-lab"
+# What nsrebuild logs about its own crash, also under a shell, and about that of a child process.
+NSREBUILD_CRASH_PATTERN = r"^\*\*\* SIG[A-Z]+ received|a device reader has crashed"
 
 
 def run_program(*arguments, expected_code=0, timeout=300, stdin_text="", **options):
@@ -27,6 +29,7 @@ def run_program(*arguments, expected_code=0, timeout=300, stdin_text="", **optio
         errors="surrogateescape",
         **options,
     )
+    assert not re.search(NSREBUILD_CRASH_PATTERN, result.stderr, re.M), f"a crash: {result.stderr[-4000:]}"
     assert expected_code in (None, result.returncode), (
         f"{' '.join(command_line)} exited with {result.returncode}, expected {expected_code}:\n"
         f"{result.stdout[-4000:]}\n{result.stderr[-4000:]}"
