@@ -8,7 +8,37 @@ store::PgCounters get_pg_counters(const store::PoolCounters& pool, uint32_t pg_i
   return pg != pool.pgs.end() ? pg->second : store::PgCounters{.is_uncertain = true};
 }
 
+// Returns whether `counters` has any PG that was reported before `epoch`.
+bool invalidate_earlier_reports(store::PoolCounters& counters, uint64_t epoch) {
+  bool has_earlier_report = false;
+  for (const auto& [index, reported_epoch] : counters.reported_epochs) {
+    if (reported_epoch < epoch) has_earlier_report = counters.pgs.at(index).is_uncertain = true;
+  }
+  return has_earlier_report;
+}
+
 }  // namespace
+
+// A report has no time that this process could compare, but it has an epoch. So a blocklist entry that
+// matches no client begins a new epoch, and the survey's probe of each PG makes its primary report again.
+scan::PoolSurveys survey_with_new_reports(engine::Coordinator& coordinator, store::Cluster& cluster,
+                                          const scan::PgSurveyor& surveyor) {
+  constexpr std::chrono::seconds kPollInterval{3};
+  const uint64_t epoch = cluster.wait_for_latest_osd_map() + 1;
+  cluster.blocklist_addresses(std::array{std::string("0.0.0.0:0/1")}, std::chrono::seconds(1));
+  scan::PoolSurveys surveys = surveyor.survey_pools(surveyor.get_pools());
+  coordinator.wait_with_reason(kReportWaitReason, cluster.query_statistics_period());
+  std::chrono::seconds remaining_time = kReportMargin;
+  for (auto& [pool, survey] : surveys) {
+    while (survey.counters && !survey.counters->is_current) {
+      survey.counters = cluster.query_pg_counters(pool, {});
+      if (!invalidate_earlier_reports(*survey.counters, epoch) || remaining_time < kPollInterval) break;
+      coordinator.wait_with_reason(kReportWaitReason, kPollInterval);
+      remaining_time -= kPollInterval;
+    }
+  }
+  return surveys;
+}
 
 FilesystemCounters collect_counters(const scan::PoolSurveys& surveys) {
   FilesystemCounters counters;

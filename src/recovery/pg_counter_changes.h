@@ -7,6 +7,7 @@
 namespace nsrebuild::recovery {
 
 constexpr char kReportWaitReason[] = "ceph-mgr to update the statistics of the PGs";
+constexpr std::chrono::seconds kReportMargin{15};  // Beyond Cluster::query_statistics_period.
 
 // Omits a pool in which each change raises a PG's version.
 using FilesystemCounters = std::map<store::PoolId, store::PoolCounters>;
@@ -14,6 +15,11 @@ using FilesystemCounters = std::map<store::PoolId, store::PoolCounters>;
 FilesystemCounters collect_counters(const scan::PoolSurveys& surveys);
 // Whether none of them is from ceph-mgr.
 bool are_current(const FilesystemCounters& counters);
+
+// Surveys all pools, with counters that the primaries have reported to ceph-mgr since this call began. Those
+// of a PG whose report is late are uncertain.
+scan::PoolSurveys survey_with_new_reports(engine::Coordinator& coordinator, store::Cluster& cluster,
+                                          const scan::PgSurveyor& surveyor);
 
 enum class CounterScope : uint8_t {
   kAllChanges,

@@ -18,7 +18,6 @@ namespace {
 
 constexpr char kStageName[] = "count_replica_keys";
 constexpr Dataset<std::string> kOmissionsDataset{"omitted_dentries"};
-constexpr std::chrono::seconds kReportMargin{15};  // Beyond mgr_stats_period.
 constexpr std::chrono::seconds kReportPollInterval{1};
 constexpr size_t kMaxDescribedCount = 10;
 

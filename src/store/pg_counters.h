@@ -29,6 +29,8 @@ struct PgCounters {
 struct PoolCounters {
   std::map<uint32_t, PgCounters> pgs;  // By PG index. Omits a PG for which no source has answered.
   bool is_current = true;              // If not, they are from ceph-mgr, and some seconds old.
+  // By PG index, the OSD map epoch in which its primary has reported to ceph-mgr. Not serialized.
+  std::map<uint32_t, uint64_t> reported_epochs;
   NSREBUILD_FIELDS(pgs, is_current)
   bool operator==(const PoolCounters&) const = default;
 };

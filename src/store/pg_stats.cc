@@ -35,14 +35,17 @@ PgStats parse_pg_stats(const Json& pg) {
   const std::string clean_stamp = pg.at("last_clean_scrub_stamp");
   const std::string last_stamp = std::max(deep_stamp, pg.at("last_scrub_stamp").get<std::string>());
   const std::string pg_id = pg.at("pgid");
+  const Json& epoch = pg.at("reported_epoch");  // A string in some releases.
   // A PG whose primary has not reported has made-up stamps.
-  return {.pg_id = pg_id,
-          .pg_index = static_cast<uint32_t>(std::stoul(pg_id.substr(pg_id.find('.') + 1), nullptr, 16)),
-          .state = pg.at("state"),
-          .unfound_object_count = pg.at("stat_sum").at("num_objects_unfound"),
-          .has_last_scrub_failed = clean_stamp < last_stamp,
-          .is_last_scrub_deep = deep_stamp == last_stamp && pg.at("state") != "unknown",
-          .counters = parse_counters(pg)};
+  return {
+      .pg_id = pg_id,
+      .pg_index = static_cast<uint32_t>(std::stoul(pg_id.substr(pg_id.find('.') + 1), nullptr, 16)),
+      .state = pg.at("state"),
+      .unfound_object_count = pg.at("stat_sum").at("num_objects_unfound"),
+      .has_last_scrub_failed = clean_stamp < last_stamp,
+      .is_last_scrub_deep = deep_stamp == last_stamp && pg.at("state") != "unknown",
+      .counters = parse_counters(pg),
+      .reported_epoch = epoch.is_string() ? std::stoull(epoch.get<std::string>()) : epoch.get<uint64_t>()};
 }
 
 }  // namespace
@@ -125,7 +128,9 @@ PoolCounters query_pg_counters(RadosClient& client, const PoolInfo& pool,
   }
   if (!pgs && !prefers_primaries) pgs = query_primary_stats(client, pool.id, pg_indexes);
   for (const PgStats& pg : pgs.value_or(std::vector<PgStats>())) {
-    if (std::ranges::binary_search(pg_indexes, pg.pg_index)) counters.pgs[pg.pg_index] = pg.counters;
+    if (!std::ranges::binary_search(pg_indexes, pg.pg_index)) continue;
+    counters.pgs[pg.pg_index] = pg.counters;
+    if (!counters.is_current) counters.reported_epochs[pg.pg_index] = pg.reported_epoch;
   }
   return counters;
 }

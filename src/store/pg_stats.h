@@ -14,6 +14,7 @@ struct PgStats {
   bool has_last_scrub_failed = false;
   bool is_last_scrub_deep = false;
   PgCounters counters;
+  uint64_t reported_epoch = 0;
   PgInterval interval;  // Only from query_primary_stats.
 
   bool is_inconsistent() const {
