@@ -11,4 +11,4 @@ The counts include whiteouts, which the OSDs may trim at any time. So the replic
 
 **Cost.** None while every primary's devices can be read. A dead agent's OSD serves a listing of its data PGs, with no read of an object, beside the planner. That was not timed.
 
-**Not covered:** a PG whose replicas give no sum either, because their agents have also failed since the scan.
+That count missed a PG whose replicas' agents had failed too, and [a checksum](bug-scanned-copy-not-compared.md) has replaced it.

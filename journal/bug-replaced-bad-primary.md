@@ -13,6 +13,6 @@
 | Require a sum from the scanned OSD | A replacement can have the same id, and `pg repair` keeps it |
 | Always count again | A stage, and reads of each such dirfrag, in every run |
 
-**Cost.** None if every PG has a readable device. Otherwise the totals differ, and the keys are counted in all PGs.
+**Cost.** None if every PG has a readable device.
 
-**Not covered,** as in 0.4.0: a wrong value under the right key, in a copy that is replaced between the scan and the comparison.
+That count missed a wrong value under the right key, and [a checksum](bug-scanned-copy-not-compared.md) has replaced it.

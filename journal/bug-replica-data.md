@@ -16,6 +16,11 @@ data. Copies with one version and different CRCs refuse the job. The primary che
 
 **Cost.** Each copy of those objects is read once from its device, beside the scan. The WAL's index keeps their extent maps.
 
-**Still open** without device access, and for a copy that is compressed or has another checksum type. The expected failure remains for the scan path `agent`.
+**A dead agent** on the primary's host left only the replicas' CRCs, although the journals are read from the primary. A tester, a model, found that by reading. The coordinator now reads each such object from the primary through librados,
+which a stock client does too. That costs nothing while the primary's devices give a CRC.
 
-**Tests.** That test with `device`, and `test_data_with_holes_and_overwrites_is_read_from_the_devices`, which checks the CRCs of two layouts against the bytes that librados returns.
+**Still open** if no replica's devices give a CRC: without device access, or with compression. librados has four operations that return or compare data: `read`, `sparse_read`, `cmpext` and `checksum`. In `PrimaryLogPG.cc` each
+answers a read error with `rep_repair_primary_object`, at which a replica aborts, and nothing tells beforehand which block is bad. So any comparison stops the OSDs with bad sectors, which are far more common than wrong data with valid checksums.
+The expected failure remains for the scan path `agent`.
+
+**Tests.** That test with `device` and `replica_device`, and `test_data_with_holes_and_overwrites_is_read_from_the_devices`, which checks the CRCs of two layouts against the bytes that librados returns.

@@ -1,9 +1,19 @@
-# The digests through librados exceed the memory limit
+# The digests through librados exceeded the memory limit
 
-**Open. Found by** a model that tested the [digests](replica-digests.md). `test_replica_digest_memory.py` shows it, as an expected failure.
+**Found by** a model that tested the [digests](replica-digests.md), with the script that became `test_replica_digest_memory.py`. No release has the bug.
 
-**Symptom.** With `--memory-limit 128MiB`, 2 replicas and dentries with 60 kB of xattrs, `plan --scan-path agent` peaked at 190 to 309 MiB, against 83 to 99 MiB before the digests. The peak did not grow from 16 to 48 directories.
+**Symptom.** With `--memory-limit 128MiB`, 2 replicas and dentries with 60 kB of xattrs, `plan --scan-path agent` peaked at 190 to 309 MiB, against 83 to 99 MiB before the digests.
 
-**Cause,** from reading the code: `digest_copies` reads pages of 512 omap keys, up to 128 at a time, outside the task's memory budget.
+**Cause.** `digest_copies` read pages of 512 omap keys, up to 128 at a time, outside the task's memory budget.
 
-**No fix was tried.** The pages need sizes from the budget and the previous page, as in `PoolWalker`. That adds round trips for each dirfrag, which need measuring.
+**Fix.** The scan's rule for page sizes is now `OmapPageSizer`, and the digests use it too. The scan sizes each dirfrag's first page for entries of 64 KiB, which takes two or three reads for most dirfrags.
+The digests do that only for a task's first 512 objects, and then predict first pages from the largest entry that the task has seen.
+
+| Rejected | Reason |
+|---|---|
+| The worst case for every first page | At least twice the reads of each copy, on the path that the OSDs limit |
+| The scan's largest entry | One large dentry would shrink every page, and the digests would have to wait for the scan's end |
+
+**Cost.** One or two further reads for the dirfrags among the first 512 objects of a copy, without device access only.
+
+**Limit.** A first page with unexpectedly large entries can take half of the task's budget. The comparison of the few objects without equal digests still reads 512 keys at a time, as in 0.4.0.

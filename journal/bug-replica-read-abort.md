@@ -10,7 +10,7 @@ damaged logs from replicas, which is where bad sectors are. And a balanced read 
 | Option | Outcome |
 |---|---|
 | Never repeat a data read after which its OSD went down | Rejected: the first read still stops an OSD |
-| Another operation, such as `checksum`, `cmpext` or a sparse read | Rejected: from memory of Ceph's source, each ends in the same repair |
+| Another operation, such as `checksum`, `cmpext` or a sparse read | Rejected: in `PrimaryLogPG.cc`, each ends in the same repair |
 | Compare the `data_digest` of `object_info_t` | Rejected: it is replicated with the write, so copies of one version have the same digest whatever their bytes |
 | Require a deep scrub of each damaged log's PGs | Rejected: every incident has such a log, and the job's keys may not start a scrub |
 | **Read no data from a replica** | Chosen |

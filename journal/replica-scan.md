@@ -27,9 +27,9 @@ A host is far behind if half of the stage is complete, and it still needs 2 s an
 | Is stale, incomplete or being backfilled | It fails the probe's proof, and librados reads the primary |
 | Lacks an object, or has a wrong checksum in a table of onodes | The task first lists the whole copy, and the reader compares the count with the PG's statistics. Nothing of that copy is used, the agent warns, and `status` counts the fallback |
 | Has a wrong checksum elsewhere | librados continues at that position. The earlier batches had valid checksums |
-| Has no backtrace, or an undecodable one | That object is read from the primary |
+| Has no backtrace, an undecodable one, or clones | That object is read from the primary |
 | Has other metadata | The [comparison of the replicas](bad-primary-copies.md) refuses the plan |
-| Has another valid backtrace or size of a data object | The copies of that PG are digested after the scan. A difference refuses the plan, until the PG is repaired |
+| Has another valid backtrace or size of a data object | The primary is [read beside the planner](bug-scanned-copy-not-compared.md). A difference refuses the plan, until the PG is repaired |
 
 The first listing doubles the reads of onodes, but a host has only one or two PGs of each other host. Without it, the count would fail at the PG's end, when earlier batches are committed,
 and only `--restart` would help. So a task on a replica is never split: each part would repeat the listing.
@@ -37,11 +37,8 @@ and only `--restart` would help. So a task on a replica is never split: each par
 A damaged replica refuses no job, because a run without the fault would not have read it. It also does not count against its OSD's reader. Otherwise that OSD's own PGs would
 go through librados, which omits the keys of a damaged table silently.
 
-**The digests cover only the copies whose devices a worker can read.** That includes a slow agent's and one that has returned, so timing alone never gives another tree. With three copies, it also
-compares a dead agent's two replicas. The stage runs beside the planner, and only for the data PGs that were read from a replica. It does not cover clones.
-
-A dead agent's own copy is not compared: reading it is the 102 s that were to be saved. RADOS has no cheaper question, since a listing's filter compares one xattr with one value, and a scrub needs other keys.
-So the copies on a host without an agent count like those of an OSD that is down, whose replicas RADOS serves without a comparison too. The [failure model](../docs/failure-model.md) says so.
+At first only the copies with readable devices were compared, which let a dead agent decide the tree. RADOS has no cheaper question than a read of each object: a listing's filter compares one xattr
+with one value, and a scrub needs other keys. The results below precede that read, and the simulation omits it.
 
 **Wrong guess:** that storing the PG's id refuses the next job until a repair. Any earlier deep scrub that was clean satisfied that check, and the next job then read the primary without a comparison.
 The refusal now names the differing objects, and a job does not start while the copies of such a data object differ. An erasure-coded PG or a RADOS namespace still has only the weaker check.

@@ -13,21 +13,19 @@ namespace {
 constexpr uint64_t kMaxBatchObjectCount = 16384;
 constexpr std::chrono::seconds kMaxBatchDuration{1};
 
-// Returns nothing if the object is undecodable, or changes while it is read. Adds its omap keys to
-// `key_count`.
-std::optional<uint64_t> digest_object(bluestore::PgCursor& cursor, const bluestore::ListedObject& object,
-                                      uint64_t& key_count) {
+// Returns nothing if the object is undecodable, or changes while it is read.
+std::optional<store::ObjectDigest> digest_object(bluestore::PgCursor& cursor,
+                                                 const bluestore::ListedObject& object) {
   const std::optional<std::string_view> header = cursor.read_omap_header();
   if (!header) return std::nullopt;
   store::ObjectDigest digest(object.key.name, object.info.user_version, object.info.size);
-  bluestore::visit_xattrs(object.onode, std::bind_front(&store::ObjectDigest::add_entry, &digest));
-  digest.add_bytes(*header);
+  bluestore::visit_xattrs(object.onode, std::bind_front(&store::ObjectDigest::add_xattr, &digest));
+  digest.add_omap_header(*header);
   const bool is_complete = cursor.read_omap([&](std::string_view key, std::string_view value) {
-    digest.add_entry(key, value);
-    ++key_count;
+    digest.add_omap_entry(key, value);
     return true;
   });
-  return is_complete ? std::optional(digest.get_value()) : std::nullopt;
+  return is_complete ? std::optional(digest) : std::nullopt;
 }
 
 }  // namespace
@@ -54,19 +52,15 @@ void build_digest_batches(bluestore::PgCursor& cursor, const scan::BatchRequest&
     ++batch.listed_count;
     const scan::ObjectKind kind =
         scan::classify_object(request.is_metadata_pool, key.rados_namespace, key.name).kind;
-    if (key.has_locator || kind == scan::ObjectKind::kUnrecognized) continue;
-    if (object->info.is_whiteout) {
-      batch.counts.count_object(scan::Category::kSnapshotWhiteout);
-      continue;
-    }
-    uint64_t key_count = 0;
-    if (const std::optional<uint64_t> digest = digest_object(cursor, *object, key_count)) {
-      if (kind == scan::ObjectKind::kDirfrag) batch.counts.dentry_count += key_count;
+    if (key.has_locator || kind == scan::ObjectKind::kUnrecognized || object->info.is_whiteout) continue;
+    if (const std::optional<store::ObjectDigest> digest = digest_object(cursor, *object)) {
+      if (kind == scan::ObjectKind::kDirfrag) batch.counts.checksum += digest->get_checksum();
       const bool has_unchecked_data =
           kind >= scan::ObjectKind::kBaseInode && object->info.size > 0 && !object->info.has_data_digest;
       append_serialized(batch.records,
-                        scan::DigestRecord{position, key.name, *digest,
-                                           has_unchecked_data ? cursor.read_data_crc() : std::nullopt});
+                        scan::DigestRecord{position, key.name, digest->get_value(),
+                                           has_unchecked_data ? cursor.read_data_crc() : std::nullopt,
+                                           object->info.user_version});
     } else {
       batch.deferred_objects.push_back({request.pool, key.rados_namespace, key.name});
     }

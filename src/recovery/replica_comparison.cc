@@ -4,9 +4,11 @@
 
 #include "admin/pool_conditions.h"
 #include "base/shortcuts.h"
+#include "bluestore/checksum.h"
 #include "recovery/replica_comparison_task.h"
 #include "recovery/replica_selection.h"
 #include "scan/manifest.h"
+#include "scan/primary_checksums.h"
 #include "store/placement.h"
 
 namespace nsrebuild::recovery {
@@ -14,6 +16,7 @@ namespace {
 
 constexpr char kCompareFunction[] = "compare_replicas";
 constexpr char kReportFunction[] = "report_replicas";
+constexpr char kChecksumStageName[] = "checksum_metadata_primaries";
 constexpr char kUnreadPgsValue[] = "unread_replica_pgs";
 constexpr char kReplicatedPoolsValue[] = "replicated_pools";
 constexpr char kRepetitionValue[] = "replica_comparison_state";
@@ -30,19 +33,21 @@ struct ReportParameters {
   bool has_earlier_failure = false;
   bool had_undersized_pg = false;
   std::vector<PgCopy> damaged_copies;
-  NSREBUILD_FIELDS(has_earlier_failure, had_undersized_pg, damaged_copies)
+  std::vector<std::string> deficits;  // OmittedObjects::unavailable_descriptions.
+  NSREBUILD_FIELDS(has_earlier_failure, had_undersized_pg, damaged_copies, deficits)
 };
 
 // Writes one finding for each PG. An OSD that has failed during the job leaves none, because the audit log
 // must not depend on faults; read_unread_replica_pgs names its PGs.
 void report_unread_copies(engine::TaskContext& context) {
-  const auto [has_earlier_failure, had_undersized_pg, damaged_copies] =
+  const auto [has_earlier_failure, had_undersized_pg, damaged_copies, deficits] =
       deserialize<ReportParameters>(context.get_stage_parameters());
   const auto write_finding = [&](std::string detail) {
     context.get_output(rules::kAuditDataset)
         .append_record(0, rules::AuditRecord{.finding = audit::Finding::kReplicaUnreadable,
                                              .detail = std::move(detail)});
   };
+  for (const std::string& deficit : deficits) write_finding(deficit);
   for (const PgCopy& copy : damaged_copies)
     write_finding(
         fmt::format("PG {}: the database of osd.{} is damaged; stop that OSD", copy.pg_id, copy.osd));
@@ -98,20 +103,42 @@ class Differences {
   std::set<std::string> further_pg_ids_;
 };
 
+// Like DataCrc::crc, through librados. Returns nothing if the object has another version than `copy`.
+std::optional<uint32_t> read_primary_crc(store::ObjectReader& reader, store::PoolId pool,
+                                         const DataCrc& copy) {
+  constexpr uint64_t kChunkBytes = 4 << 20;
+  uint32_t crc = UINT32_MAX;
+  for (uint64_t offset = 0;; offset += kChunkBytes) {
+    const store::ReadResult result =
+        reader.read_object({{pool, "", copy.name}, store::ByteRange{offset, kChunkBytes}});
+    if (!result.exists || result.version != copy.version) return std::nullopt;
+    crc = bluestore::compute_crc(result.data, crc);
+    if (offset + kChunkBytes >= result.size) return crc;
+  }
+}
+
 // Copies with one digest have one version, so no write explains a difference of their data.
-void require_equal_data(engine::DatasetReader& datasets, const job::RecoveryJob& job,
+void require_equal_data(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                         const store::PoolInfo& pool) {
   Differences differences;
-  for (auto cursor = datasets.open_cursor(kDataCrcsDataset, {}); cursor->is_valid();) {
+  for (auto cursor = coordinator.open_cursor(kDataCrcsDataset, {}); cursor->is_valid();) {
     const uint64_t key = cursor->get_key();
     const DataCrc first = cursor->get_record();
     std::set<std::string> copies;
     bool is_different = false;
+    bool has_primary = false;
     for (; cursor->is_valid(); cursor->advance()) {
       const DataCrc copy = cursor->get_record();
       if (copy.name != first.name || copy.digest != first.digest) break;
       copies.insert(fmt::format("osd.{} has data with CRC {:08x}", copy.osd, copy.crc));
       is_different |= copy.crc != first.crc;
+      has_primary |= copy.is_primary;
+    }
+    // The journals are read from the primary, also if its devices cannot be.
+    if (const auto crc =
+            has_primary ? std::nullopt : read_primary_crc(coordinator.get_store(), pool.id, first)) {
+      copies.insert(fmt::format("the primary has data with CRC {:08x}", *crc));
+      is_different |= *crc != first.crc;
     }
     if (!is_different) continue;
     const uint32_t pg_index = store::compute_pg_index(static_cast<uint32_t>(key), pool.pg_count);
@@ -311,6 +338,11 @@ void ReplicaComparison::start_digests() {
     digests_ = digest_replicas(branch, *comparator_, pool,
                                scan::make_path_parameters(parameters.settings, parameters.scan_options));
     require_equal_data(branch, job_, pool);
+    if (!digests_.dirfrag_checksum || digests_.unchecksummed_keys.is_empty()) return;
+    scan::checksum_primaries(branch, job_.get_backend().cluster, parameters.settings, parameters.scan_options,
+                             kChecksumStageName, digests_.unchecksummed_keys);
+    for (auto cursor = branch.open_cursor(kChecksumStageName, {}); cursor->is_valid(); cursor->advance())
+      *digests_.dirfrag_checksum += deserialize<scan::RangeChecksum>(cursor->get_payload()).checksum;
   });
 }
 
@@ -377,17 +409,31 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) {
        .sole_copies =
            had_undersized_pg ? std::vector<PgCopy>() : list_sole_copies(cluster, pools_, unproven_keys)});
   coordinator_.set_value(kRepetitionValue, serialize(RepetitionState{unread.keys}));
-  if (unread.keys.is_empty() && digests_.damaged_copies.empty()) return;
-  engine::StageResult result = coordinator_.run_stage(
-      {.name = kReportFunction,
-       .function = kReportFunction,
-       .progress_label = "plan",
-       .parameters =
-           serialize(ReportParameters{has_earlier_failure, had_undersized_pg, digests_.damaged_copies}),
-       .joined_inputs = {kUnreadReplicasDataset},
-       .tasks = {{.description = "unread copies"}}});
+  const std::vector<std::string> deficits = find_omitted_objects().unavailable_descriptions;
+  if (unread.keys.is_empty() && digests_.damaged_copies.empty() && deficits.empty()) return;
+  engine::StageResult result =
+      coordinator_.run_stage({.name = kReportFunction,
+                              .function = kReportFunction,
+                              .progress_label = "plan",
+                              .parameters = serialize(ReportParameters{has_earlier_failure, had_undersized_pg,
+                                                                       digests_.damaged_copies, deficits}),
+                              .joined_inputs = {kUnreadReplicasDataset},
+                              .tasks = {{.description = "unread copies"}}});
   if (const uint64_t count = result.record_counts[std::string(rules::kAuditDataset)])
     summary.finding_counts[audit::Finding::kReplicaUnreadable] = count;
+}
+
+// Ceph repairs no undersized PG, so its refusal would have no remedy without another OSD.
+std::map<std::string, uint64_t> ReplicaComparison::count_available_objects(
+    store::PoolId pool, std::set<std::string> pg_ids) const {
+  if (down_osds_.empty() || pg_ids.empty() || !pools_.contains(pool) || !wait_for_down_osds()) return {};
+  store::Cluster& cluster = job_.get_backend().cluster;
+  const std::set<std::string> undersized_pg_ids = list_undersized_pgs(cluster, pool);
+  std::erase_if(pg_ids, [&](const std::string& pg_id) { return !undersized_pg_ids.contains(pg_id); });
+  const job::JobParameters& parameters = job_.get_parameters();
+  if (pg_ids.empty() || pool == parameters.settings.metadata_pool) return {};
+  return count_equal_copies(coordinator_, *comparator_, cluster.get_pool(pool),
+                            scan::make_path_parameters(parameters.settings, parameters.scan_options), pg_ids);
 }
 
 OmittedObjects ReplicaComparison::find_omitted_objects() const {
@@ -399,7 +445,9 @@ OmittedObjects ReplicaComparison::find_omitted_objects() const {
       skipped_pg_ids =
           list_undersized_pgs(job_.get_backend().cluster, job_.get_parameters().settings.metadata_pool);
     const auto totals = deserialize<scan::ScanTotals>(coordinator_.get_value(job::kScanTotalsValue).value());
-    return serialize(list_omitted_objects(coordinator_, job_, totals.listed_object_count, skipped_pg_ids));
+    return serialize(
+        list_omitted_objects(coordinator_, job_, totals.listed_object_count, skipped_pg_ids,
+                             std::bind_front(&ReplicaComparison::count_available_objects, this)));
   }));
 }
 
@@ -407,12 +455,7 @@ void ReplicaComparison::require_complete_scan() {
   if (pools_.empty() || !coordinator_.get_value(job::kScanTotalsValue)) return;
   admin::require_no_stored_refusal(job_);
   require_no_omission(job_, find_omitted_objects().descriptions);
-  engine::RangeSet unproven_keys = wait_for_unproven_keys();
-  // The scan may have read a copy that was replaced or repaired before the digests were made.
-  const auto totals = deserialize<scan::ScanTotals>(coordinator_.get_value(job::kScanTotalsValue).value());
-  if (totals.dentry_count != digests_.dentry_count) {
-    for (const engine::KeyRange range : digests_.equal_keys.get_ranges()) unproven_keys.add_range(range);
-  }
+  const engine::RangeSet unproven_keys = wait_for_unproven_keys();
   if (has_keys_of_pool(unproven_keys, job_.get_parameters().settings.metadata_pool))
     require_complete_dirfrags(coordinator_, job_, unproven_keys);
   std::vector<std::string> differences;
@@ -421,6 +464,17 @@ void ReplicaComparison::require_complete_scan() {
     differences.push_back(cursor->get_record());
   }
   require_no_omission(job_, std::move(differences));
+}
+
+void ReplicaComparison::require_digested_scan(const scan::ScanTotals& totals) const {
+  if (!digest_branch_ || digests_.dirfrag_checksum == totals.dirfrag_checksum) return;
+  admin::InconsistentPgsError(
+      "the scan and the digests of the copies have read different dirfrags, so a bad copy has since failed, "
+      "or "
+      "been replaced or repaired. Leave a failed OSD stopped",
+      {})
+      .store_refusal(job_);
+  admin::require_no_stored_refusal(job_);
 }
 
 void require_equal_replicas(engine::Coordinator& coordinator, const job::RecoveryJob& job) {

@@ -32,8 +32,14 @@ class ReplicaComparison {
   // Refuses likewise if the scan has omitted objects or dentries.
   void require_complete_scan();
 
+  // Refuses if the scan has read other dirfrags than the digests. Call it after the check for outside writes.
+  void require_digested_scan(const scan::ScanTotals& totals) const;
+
  private:
   bool wait_for_down_osds() const;
+  // See AvailableObjectCounter.
+  std::map<std::string, uint64_t> count_available_objects(store::PoolId pool,
+                                                          std::set<std::string> pg_ids) const;
   // Waits for the digests. Returns the keys at which librados has to compare the copies, and safely can.
   engine::RangeSet wait_for_unproven_keys();
   OmittedObjects find_omitted_objects() const;

@@ -31,6 +31,12 @@ struct Candidate {
     if (digest.copy.osd >= 0) digests[digest.copy.osd] = digest.copy.digest;
   }
 
+  // Whether an OSD lacks the object. Its devices then give no digest, like those of `damaged_osds`.
+  bool has_absent_copy(std::set<int32_t> damaged_osds) const {
+    for (const auto& [osd, digest] : digests) damaged_osds.insert(osd);
+    return !has_unread_copy && damaged_osds.size() < acting_count;
+  }
+
   // Returns the empty string if the digests are equal.
   std::string describe_difference() const {
     const auto is_equal = [&](const auto& entry) { return entry.second == digests.begin()->second; };
@@ -86,7 +92,7 @@ class ComparisonTask {
     const PgCopy* sole_copy = find_copy(parameters_.sole_copies, key);
     for (auto& [name, candidate] : candidates) {
       if (damaged_copy != nullptr) {
-        write_unconfirmed_difference(key, name, damaged_copy->pg_id, candidate);
+        compare_undamaged_copies(key, name, damaged_copy->pg_id, candidate);
       } else if (candidate.is_proven_equal(parameters_.digested_pool_size)) {
         continue;
       } else if (sole_copy != nullptr) {
@@ -96,6 +102,20 @@ class ComparisonTask {
         pending_keys_.emplace_back(key, std::move(candidate));
       }
     }
+  }
+
+  // librados could reach the damaged replica, so the digests alone decide.
+  void compare_undamaged_copies(uint64_t key, std::string_view name, std::string_view pg_id,
+                                const Candidate& candidate) {
+    std::set<int32_t> damaged_osds;
+    for (const PgCopy& copy : parameters_.damaged_copies) {
+      if (copy.pg_id == pg_id) damaged_osds.insert(copy.osd);
+    }
+    if (!candidate.has_absent_copy(damaged_osds))
+      return write_unconfirmed_difference(key, name, pg_id, candidate);
+    context_.get_output(kUnconfirmedDifferencesDataset)
+        .append_record(key, fmt::format("of {} in PG {}, osd.{} has a copy, and another OSD has none", name,
+                                        pg_id, candidate.digests.begin()->first));
   }
 
   // It confirms a difference of digests, which a write between them also causes.

@@ -133,8 +133,8 @@ void require_no_omission(const job::RecoveryJob& job, std::vector<std::string> o
 }
 
 OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                    uint64_t listed_object_count,
-                                    const std::set<std::string>& skipped_pg_ids) {
+                                    uint64_t listed_object_count, std::set<std::string> skipped_pg_ids,
+                                    const AvailableObjectCounter& count_available_objects) {
   const scan::PoolStates scanned_states =
       deserialize<scan::PoolBaseline>(coordinator.get_value(job::kScanBaselineValue).value()).states;
   store::Cluster& cluster = job.get_backend().cluster;
@@ -145,7 +145,7 @@ OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job:
   const bool has_equal_total = is_total_equal(pools, scanned_states, listed_object_count);
   if (has_equal_total) pools.clear();
 
-  std::vector<std::string> omissions;
+  OmittedObjects omitted{.is_total_equal = has_equal_total};
   for (auto& [pool, counters] : pools) {
     const scan::PoolState& scanned = scanned_states.at(pool);
     std::erase_if(counters.pgs, [&, pool = pool](const auto& entry) {
@@ -163,19 +163,31 @@ OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job:
       if (poll_count > 0) coordinator.wait_with_reason(kReportWaitReason, kReportPollInterval);
       counters = cluster.query_pg_counters(pool, pg_indexes).value();
     }
+    std::set<std::string> pg_ids;
+    for (const auto& [index, pg] : counters.pgs) pg_ids.insert(store::format_pg_id(pool, index));
+    const std::map<std::string, uint64_t> available_counts = count_available_objects(pool, pg_ids);
     for (const auto& [index, pg] : counters.pgs) {
-      omissions.push_back(fmt::format("osd.{} listed {} objects of PG {}, whose statistics count {}",
-                                      scanned.pgs[index].primary_osd, listed_counts[index],
-                                      store::format_pg_id(pool, index), count_listable_objects(pg)));
+      const std::string pg_id = store::format_pg_id(pool, index);
+      const auto available = available_counts.find(pg_id);
+      if (available != available_counts.end() && available->second <= listed_counts[index]) {
+        skipped_pg_ids.insert(pg_id);
+        omitted.unavailable_descriptions.push_back(
+            fmt::format("PG {}: an OSD is down, and the others lack {} objects that its statistics count",
+                        pg_id, count_listable_objects(pg) - listed_counts[index]));
+        continue;
+      }
+      omitted.descriptions.push_back(fmt::format(
+          "osd.{} listed {} objects of PG {}, whose statistics count {}", scanned.pgs[index].primary_osd,
+          listed_counts[index], pg_id, count_listable_objects(pg)));
     }
   }
   // A device reader counts at one version, so it also covers a PG that was written, and needs no capability.
   for (auto cursor = coordinator.open_cursor(scan::kIncompleteCopiesDataset, {}); cursor->is_valid();
        cursor->advance()) {
     if (const auto [pg_id, osd] = cursor->get_record(); !skipped_pg_ids.contains(pg_id))
-      omissions.push_back(fmt::format("the devices of osd.{} lack objects of PG {}", osd, pg_id));
+      omitted.descriptions.push_back(fmt::format("the devices of osd.{} lack objects of PG {}", osd, pg_id));
   }
-  return {std::move(omissions), has_equal_total};
+  return omitted;
 }
 
 void require_complete_dirfrags(engine::Coordinator& coordinator, const job::RecoveryJob& job,

@@ -12,7 +12,6 @@ namespace {
 
 constexpr char kPgFunction[] = "digest_replica_pgs";
 constexpr char kObjectFunction[] = "digest_replica_objects";
-constexpr char kListFunction[] = "count_primary_objects";
 constexpr char kDeviceObjectsCounter[] = "device_digested_objects";
 constexpr char kLibradosObjectsCounter[] = "librados_digested_objects";
 constexpr size_t kLibradosBatchSize = 512;
@@ -32,10 +31,9 @@ struct RangeDigest {
   int32_t osd = -1;
   uint64_t position_count = 0;
   uint64_t sum = 0;
-  uint64_t dentry_count = 0;
-  uint64_t object_count = 0;  // Of the filesystem, with whiteouts.
-  static constexpr size_t kRequiredFieldCount = 4;
-  NSREBUILD_FIELDS(pg_count, osd, position_count, sum, dentry_count, object_count)
+  uint64_t dirfrag_checksum = 0;
+  uint64_t listed_count = 0;  // Only from a device.
+  NSREBUILD_FIELDS(pg_count, osd, position_count, sum, dirfrag_checksum, listed_count)
 };
 
 constexpr Dataset<PgCopy> kDamagedCopiesDataset{"damaged_copies"};
@@ -66,36 +64,15 @@ class CopyReader {
                static_cast<uint32_t>(context.get_range().last)} {}
 
   void write_range_digests() {
-    read_device([&](const scan::Batch& batch) {
-      if (!batch.deferred_objects.empty()) return;
-      RangeDigest digest{task_.pg.pg_count, task_.osd, batch.next_position - batch.first_position};
-      digest.dentry_count = batch.counts.dentry_count;
-      digest.object_count = batch.counts.by_category[static_cast<size_t>(scan::Category::kSnapshotWhiteout)];
-      for_each_digest(batch, [&](const scan::DigestRecord& record) {
-        digest.sum += record.digest;
-        ++digest.object_count;
-      });
-      context_.get_output(parameters_.range_dataset).append_record(batch.first_position, digest);
-    });
-  }
-
-  // Lists the primary's names through librados. Its RangeDigest has no sum.
-  void write_listed_counts() {
-    context_.get_store().list_objects(task_.pg.pool, store::HashRange(range_), [&](store::ListPage& page) {
-      RangeDigest digest{task_.pg.pg_count, task_.osd, page.next_position - range_.first};
-      digest.object_count = std::ranges::count_if(page.objects, [&](const store::ObjectId& object) {
-        return scan::classify_object(task_.pg.is_metadata_pool, object.rados_namespace, object.name).kind !=
-               scan::ObjectKind::kUnrecognized;
-      });
-      context_.get_output(parameters_.range_dataset).append_record(range_.first, digest);
-      return advance_range(page.next_position);
-    });
+    read_device([](const scan::Batch&) {});
   }
 
   void write_object_digests(store::ReplicaComparator& comparator) {
     const std::optional<scan::DeviceFailure> failure = read_device([&](const scan::Batch& batch) {
       for_each_digest(batch, [&](const scan::DigestRecord& record) {
-        write_digest(record.name, {task_.osd, record.digest});
+        // A comparison cannot name an object of another RADOS namespace.
+        if (record.position == store::compute_position("", record.name))
+          write_digest(record.name, {task_.osd, record.digest});
       });
       for (const store::ObjectId& object : batch.deferred_objects) write_digest(object.name, {});
     });
@@ -105,7 +82,7 @@ class CopyReader {
           scan::get_manifest_keys(task_.pg.pool, store::compute_pg_range(pg_index, task_.pg.pg_count));
       context_.get_output(kDamagedCopiesDataset)
           .append_record(keys.first, PgCopy{store::format_pg_id(task_.pg.pool, pg_index), task_.osd, keys});
-    } else if (failure) {
+    } else if (failure && (task_.pg.is_metadata_pool || task_.copy_index == 0)) {
       read_through_librados(comparator);
     }
   }
@@ -131,40 +108,66 @@ class CopyReader {
     return devices_->read_batches(context_, task_.pg, task_.osd, parameters_.paths.pools, request,
                                   [&](const scan::Batch& batch) {
                                     context_.add_counter(kDeviceObjectsCounter, batch.listed_count);
-                                    write_data_crcs(batch);
+                                    write_batch_digests(batch);
                                     consume(batch);
                                     return advance_range(batch.next_position);
                                   });
   }
 
-  void write_data_crcs(const scan::Batch& batch) {
+  void write_batch_digests(const scan::Batch& batch) {
+    uint64_t sum = 0;
     for_each_digest(batch, [&](const scan::DigestRecord& record) {
+      sum += record.digest;
       if (!record.data_crc) return;
       context_.get_output(kDataCrcsDataset)
           .append_record(scan::get_manifest_key(task_.pg.pool, record.position),
-                         DataCrc{std::string(record.name), record.digest, task_.osd, *record.data_crc});
+                         DataCrc{std::string(record.name), record.digest, task_.osd, *record.data_crc,
+                                 record.version, task_.copy_index == 0});
     });
+    if (batch.deferred_objects.empty())
+      write_range_digest(batch.next_position, sum, batch.counts.checksum, batch.listed_count);
+  }
+
+  void write_range_digest(uint64_t next_position, uint64_t sum, uint64_t dirfrag_checksum,
+                          uint64_t listed_count = 0) {
+    context_.get_output(parameters_.range_dataset)
+        .append_record(range_.first, RangeDigest{task_.pg.pg_count, task_.osd, next_position - range_.first,
+                                                 sum, dirfrag_checksum, listed_count});
   }
 
   // Only the primary lists objects.
   void read_through_librados(store::ReplicaComparator& comparator) {
+    store::OmapPageSizer page_sizer;
     const auto digest_objects = [&](std::span<store::ObjectId> objects, uint64_t next_position) {
       std::vector<store::ReplicaRequest> requests;
       for (store::ObjectId& object : objects) {
-        if (scan::classify_object(true, object.rados_namespace, object.name).kind !=
-            scan::ObjectKind::kUnrecognized)
+        if (object.rados_namespace.empty() && classify_object(object.name) != scan::ObjectKind::kUnrecognized)
           requests.push_back({std::move(object.name)});
       }
       context_.add_counter(kLibradosObjectsCounter, requests.size());
+      uint64_t sum = 0;
+      uint64_t checksum = 0;
+      bool is_complete = true;
       for (auto request = requests.begin();
-           const auto& digest : comparator.digest_copies(task_.pg.pool, requests, task_.copy_index)) {
-        write_digest(request++->name, digest.value_or(store::CopyDigest{}));
+           const auto& digest : comparator.digest_copies(task_.pg.pool, requests, task_.copy_index,
+                                                         context_.get_memory_budget() / 2, page_sizer)) {
+        const std::string& name = request++->name;
+        const store::CopyDigest copy = digest.value_or(store::CopyDigest{});
+        write_digest(name, copy);
+        sum += copy.digest;
+        is_complete &= copy.checksum.has_value();
+        if (classify_object(name) == scan::ObjectKind::kDirfrag) checksum += copy.checksum.value_or(0);
       }
+      if (is_complete) write_range_digest(next_position, sum, checksum);
       return advance_range(next_position);
     };
     context_.get_store().list_objects(task_.pg.pool, store::HashRange(range_), [&](store::ListPage& page) {
       return scan::for_each_page_part(page, range_.first, kLibradosBatchSize, digest_objects);
     });
+  }
+
+  scan::ObjectKind classify_object(std::string_view name) const {
+    return scan::classify_object(task_.pg.is_metadata_pool, "", name).kind;
   }
 
   void write_digest(std::string_view name, store::CopyDigest copy) {
@@ -195,33 +198,31 @@ class DigestStages {
     if (are_shortcuts_enabled() && scan::uses_devices(paths_.path) && digest_pgs(kPgFunction) &&
         !is_pool_equal())
       digest_pgs(fmt::format("{}.retry", kPgFunction));
-    for (const auto& [range, count] : dentry_counts_) result_.dentry_count += count;
-    if (is_pool_equal()) return std::move(result_);
-    comparator_.require_readable_replicas(pool_.id);
-    run_stage(kObjectFunction, kObjectFunction, [](const store::PgCopies&, int32_t) { return true; });
-    std::set<std::pair<std::string, int32_t>> copies;  // Each part of a split task may report its copy.
-    for (auto cursor = coordinator_.open_cursor(kDamagedCopiesDataset, {}); cursor->is_valid();
-         cursor->advance()) {
-      const PgCopy copy = cursor->get_record();
-      if (copies.emplace(copy.pg_id, copy.osd).second) result_.damaged_copies.push_back(copy);
-    }
+    if (!is_pool_equal()) digest_objects();
+    sum_checksums();
     return std::move(result_);
   }
 
-  std::set<std::string> list_differing_pgs(const PgFilter& is_selected) {
+  void digest_data_objects(const std::set<std::string>& pg_ids) {
     is_metadata_pool_ = false;
-    sum_digests(fmt::format("{}.pool{}", kPgFunction, pool_.id),
-                [&](const store::PgCopies& pg, int32_t) { return is_selected(pg.range); });
-    std::set<PgRange> ranges = find_incomplete_primaries();
-    std::erase_if(sums_, [](const auto& entry) { return are_sums_equal(entry.second); });
-    for (const auto& [range, sums] : sums_) ranges.insert(range);
-    std::set<std::string> pg_ids;
-    for (const PgRange& range : ranges)
-      pg_ids.insert(store::format_pg_id(pool_.id, store::compute_pg_index(range.first, pool_.pg_count)));
-    if (sums_.empty() || pool_.erasure_coded) return pg_ids;
     run_stage(fmt::format("{}.pool{}", kObjectFunction, pool_.id), kObjectFunction,
-              std::bind_front(&DigestStages::has_sum, this));
-    return pg_ids;
+              [&](const store::PgCopies& pg, int32_t) { return pg_ids.contains(pg.pg_id); });
+  }
+
+  std::map<std::string, uint64_t> count_equal_copies(const std::set<std::string>& pg_ids) {
+    is_metadata_pool_ = false;
+    const std::string name = fmt::format("{}.pool{}", kPgFunction, pool_.id);
+    run_stage(name, kPgFunction,
+              [&](const store::PgCopies& pg, int32_t) { return pg_ids.contains(pg.pg_id); });
+    read_totals(name);
+    std::map<std::string, uint64_t> counts;
+    for (const store::PgCopies& pg : comparator_.list_pg_copies(pool_.id)) {
+      const PgRange range{pg.range.first, pg.range.last};
+      if (sums_.contains(range) && are_sums_equal(sums_[range]) &&
+          std::ranges::all_of(pg.osds, [&](int32_t osd) { return has_sum(pg, osd); }))
+        counts[pg.pg_id] = listed_counts_[range];
+    }
+    return counts;
   }
 
  private:
@@ -238,8 +239,8 @@ class DigestStages {
 
   // Returns whether any device was read.
   bool digest_pgs(const std::string& name) {
-    const bool has_read_device =
-        sum_digests(name, [&](const store::PgCopies& pg, int32_t osd) { return !has_sum(pg, osd); });
+    run_stage(name, kPgFunction, [&](const store::PgCopies& pg, int32_t osd) { return !has_sum(pg, osd); });
+    const bool has_read_device = read_totals(name);
     for (const auto& [range, sums] : sums_) {
       if (std::cmp_greater_equal(sums.size(), pool_.size) && are_sums_equal(sums))
         result_.equal_keys.add_range(scan::get_manifest_keys(pool_.id, {range.first, range.second}));
@@ -247,43 +248,34 @@ class DigestStages {
     return has_read_device;
   }
 
-  // Returns the PGs of sums_ whose primary has no sum, and lists fewer objects than a replica has. Clients
-  // will read the primary, whichever copy the scan has read.
-  std::set<PgRange> find_incomplete_primaries() {
-    std::set<PgRange> ranges;
-    const auto is_unread_primary = [&](const store::PgCopies& pg, int32_t osd) {
-      return osd == pg.osds.front() && sums_.contains({pg.range.first, pg.range.last}) && !has_sum(pg, osd);
-    };
-    if (std::ranges::none_of(comparator_.list_pg_copies(pool_.id), [&](const store::PgCopies& pg) {
-          return pg.osds.size() > 1 && is_unread_primary(pg, pg.osds.front());
-        }))
-      return ranges;
-    const std::string name = fmt::format("{}.pool{}", kListFunction, pool_.id);
-    run_stage(name, kListFunction, is_unread_primary);
-    const CopyTotals primaries = read_totals(name);
-    const auto compare_counts = [&] {
-      ranges.clear();
-      for (const auto& [copy, total] : primaries) {
-        if (is_complete(copy.first, total) && total.object_count < object_counts_[copy.first])
-          ranges.insert(copy.first);
-      }
-    };
-    compare_counts();
-    if (ranges.empty()) return ranges;
-    // The OSDs may have trimmed whiteouts before the listing, so the replicas are counted again after it.
-    sum_digests(fmt::format("{}.pool{}.retry", kPgFunction, pool_.id),
-                [&](const store::PgCopies& pg, int32_t) {
-                  return ranges.contains({pg.range.first, pg.range.last});
-                });
-    compare_counts();
-    return ranges;
+  void digest_objects() {
+    comparator_.require_readable_replicas(pool_.id);
+    run_stage(kObjectFunction, kObjectFunction, [](const store::PgCopies&, int32_t) { return true; });
+    read_totals(kObjectFunction);
+    std::set<std::pair<std::string, int32_t>> copies;  // Each part of a split task may report its copy.
+    for (auto cursor = coordinator_.open_cursor(kDamagedCopiesDataset, {}); cursor->is_valid();
+         cursor->advance()) {
+      const PgCopy copy = cursor->get_record();
+      if (copies.emplace(copy.pg_id, copy.osd).second) result_.damaged_copies.push_back(copy);
+    }
   }
 
-  static bool is_complete(PgRange range, const RangeDigest& total) {
-    return total.position_count == uint64_t{range.second} - range.first + 1;
+  // The ranges overlap if PGs have split or merged between the stages.
+  void sum_checksums() {
+    result_.unchecksummed_keys.add_range(scan::get_manifest_keys(pool_.id));
+    uint64_t sum = 0;
+    for (const auto& [range, checksums] : checksums_) {
+      if (checksums.size() > 1) return;
+      const engine::KeyRange keys = scan::get_manifest_keys(pool_.id, {range.first, range.second});
+      if (!result_.unchecksummed_keys.contains_range(keys)) continue;
+      result_.unchecksummed_keys.remove_range(keys);
+      sum += *checksums.begin();
+    }
+    result_.dirfrag_checksum = sum;
   }
 
-  CopyTotals read_totals(const std::string& dataset) {
+  // Adds the complete copies of `dataset` to sums_ and checksums_. Returns whether it has any record.
+  bool read_totals(const std::string& dataset) {
     CopyTotals totals;
     for (auto cursor = coordinator_.open_cursor(dataset, {}); cursor->is_valid(); cursor->advance()) {
       const auto digest = deserialize<RangeDigest>(cursor->get_payload());
@@ -293,25 +285,16 @@ class DigestStages {
       RangeDigest& total = totals[{{range.first, range.last}, digest.osd}];
       total.position_count += digest.position_count;
       total.sum += digest.sum;
-      total.dentry_count += digest.dentry_count;
-      total.object_count += digest.object_count;
+      total.dirfrag_checksum += digest.dirfrag_checksum;
+      total.listed_count += digest.listed_count;
     }
-    return totals;
-  }
-
-  // Adds the selected copies to sums_, and returns whether any device was read.
-  bool sum_digests(const std::string& name, const CopyFilter& is_selected) {
-    run_stage(name, kPgFunction, is_selected);
-    const CopyTotals totals = read_totals(name);
-    std::map<PgRange, uint64_t> object_counts;
     for (const auto& [copy, total] : totals) {
       const auto& [range, osd] = copy;
-      if (!is_complete(range, total)) continue;
+      if (total.position_count != uint64_t{range.second} - range.first + 1) continue;
       sums_[range][osd] = total.sum;
-      dentry_counts_[range] = std::max(dentry_counts_[range], total.dentry_count);
-      object_counts[range] = std::max(object_counts[range], total.object_count);
+      listed_counts_[range] = std::max(listed_counts_[range], total.listed_count);
+      checksums_[range].insert(total.dirfrag_checksum);
     }
-    for (const auto& [range, count] : object_counts) object_counts_[range] = count;
     return !totals.empty();
   }
 
@@ -324,7 +307,7 @@ class DigestStages {
     std::set<std::string_view> hosts;
     for (const store::PgCopies& pg : pgs) {
       hosts.insert(pg.hosts.begin(), pg.hosts.end());
-      if (pg.osds.size() < 2 ||
+      if ((is_metadata_pool_ && pg.osds.size() < 2) || pg.osds.empty() ||
           result_.equal_keys.contains_range(scan::get_manifest_keys(pool_.id, pg.range)))
         continue;
       CopyTask task{.pg = {.pool = pool_.id,
@@ -356,8 +339,8 @@ class DigestStages {
   const store::PoolInfo& pool_;
   const scan::PathParameters& paths_;
   std::map<PgRange, std::map<int32_t, uint64_t>> sums_;  // Of the complete copies, by OSD.
-  std::map<PgRange, uint64_t> dentry_counts_;            // The maximum of the complete copies.
-  std::map<PgRange, uint64_t> object_counts_;            // Likewise, in the latest stage that has read any.
+  std::map<PgRange, std::set<uint64_t>> checksums_;      // Likewise, of all stages.
+  std::map<PgRange, uint64_t> listed_counts_;            // Their maximum.
   DigestResult result_;
   bool is_metadata_pool_ = true;
 };
@@ -369,9 +352,6 @@ void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluste
   registry[kPgFunction] = [devices](engine::TaskContext& context) {
     CopyReader(context, devices).write_range_digests();
   };
-  registry[kListFunction] = [](engine::TaskContext& context) {
-    CopyReader(context, nullptr).write_listed_counts();
-  };
   registry[kObjectFunction] = [&cluster, devices](engine::TaskContext& context) {
     CopyReader(context, devices).write_object_digests(*cluster.get_replica_comparator());
   };
@@ -382,10 +362,19 @@ DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaCom
   return DigestStages(coordinator, comparator, pool, paths).digest_replicas();
 }
 
-std::set<std::string> list_differing_pgs(engine::Coordinator& coordinator,
-                                         store::ReplicaComparator& comparator, const store::PoolInfo& pool,
-                                         const scan::PathParameters& paths, const PgFilter& is_selected) {
-  return DigestStages(coordinator, comparator, pool, paths).list_differing_pgs(is_selected);
+std::map<std::string, uint64_t> count_equal_copies(engine::Coordinator& coordinator,
+                                                   store::ReplicaComparator& comparator,
+                                                   const store::PoolInfo& pool,
+                                                   const scan::PathParameters& paths,
+                                                   const std::set<std::string>& pg_ids) {
+  return DigestStages(coordinator, comparator, pool, paths).count_equal_copies(pg_ids);
+}
+
+void digest_data_objects(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
+                         const store::PoolInfo& pool, const scan::PathParameters& paths,
+                         const std::set<std::string>& pg_ids) {
+  comparator.require_readable_replicas(pool.id);
+  DigestStages(coordinator, comparator, pool, paths).digest_data_objects(pg_ids);
 }
 
 }  // namespace nsrebuild::recovery

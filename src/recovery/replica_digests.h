@@ -25,7 +25,9 @@ struct DataCrc {
   uint64_t digest = 0;
   int32_t osd = -1;
   uint32_t crc = 0;
-  NSREBUILD_FIELDS(name, digest, osd, crc)
+  uint64_t version = 0;
+  bool is_primary = false;
+  NSREBUILD_FIELDS(name, digest, osd, crc, version, is_primary)
 };
 
 // Under scan::get_manifest_key of the object. A copy may have several records.
@@ -44,8 +46,9 @@ struct DigestResult {
   engine::RangeSet equal_keys;
   // The replicas with a wrong checksum in their database. Their OSDs would abort in a read through librados.
   std::vector<PgCopy> damaged_copies;
-  // Like ScanTotals::dentry_count, from the largest copy of each PG whose devices were read.
-  uint64_t dentry_count = 0;
+  // Like ScanTotals::dirfrag_checksum, without `unchecksummed_keys`. It is unset if two copies differ in it.
+  std::optional<uint64_t> dirfrag_checksum;
+  engine::RangeSet unchecksummed_keys;  // No copy of these PGs has been digested completely.
 };
 
 void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluster& cluster,
@@ -55,13 +58,18 @@ void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluste
 DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
                              const store::PoolInfo& pool, const scan::PathParameters& paths);
 
-using PgFilter = std::function<bool(store::HashRange pg_range)>;
+// Returns the object counts of those data PGs of `pg_ids` whose acting OSDs all have readable devices with
+// equal objects.
+std::map<std::string, uint64_t> count_equal_copies(engine::Coordinator& coordinator,
+                                                   store::ReplicaComparator& comparator,
+                                                   const store::PoolInfo& pool,
+                                                   const scan::PathParameters& paths,
+                                                   const std::set<std::string>& pg_ids);
 
-// Digests the selected PGs of the data pool `pool`, and returns the ids of those whose copies differ. Their
-// objects are then in kObjectDigestsDataset, unless the pool is erasure-coded. It omits the copies whose
-// devices no worker can read, except that it counts the objects of such a primary.
-std::set<std::string> list_differing_pgs(engine::Coordinator& coordinator,
-                                         store::ReplicaComparator& comparator, const store::PoolInfo& pool,
-                                         const scan::PathParameters& paths, const PgFilter& is_selected);
+// Writes to kObjectDigestsDataset the objects of the replicated data PGs `pg_ids`: those of the primaries,
+// and of the replicas whose devices a worker can read.
+void digest_data_objects(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
+                         const store::PoolInfo& pool, const scan::PathParameters& paths,
+                         const std::set<std::string>& pg_ids);
 
 }  // namespace nsrebuild::recovery

@@ -7,6 +7,7 @@
 #include "evidence/plausibility.h"
 #include "evidence/snapshot_layout.h"
 #include "scan/manifest.h"
+#include "store/object_digest.h"
 
 namespace nsrebuild::scan {
 namespace {
@@ -25,6 +26,16 @@ void truncate_ancestors(std::vector<cephfs::BackpointerView>& ancestors) {
                                  return byte_count > kMaxDataBacktraceBytes;
                                }),
                   ancestors.end());
+}
+
+uint32_t compute_data_checksum(cephfs::ObjectId id, const ObjectAttributes& attributes) {
+  const std::array<uint64_t, 5> fields = {id.inode, id.index, attributes.size, attributes.mtime_ns,
+                                          attributes.truncate_sequence};
+  uint64_t hash = store::hash_bytes({reinterpret_cast<const char*>(fields.data()), sizeof(fields)}, 0);
+  if (id.index != 0) return hash;
+  for (const auto& xattr : {attributes.backtrace, attributes.layout, attributes.symlink})
+    hash = xattr ? store::hash_bytes(*xattr, hash) : hash + 1;
+  return hash + (attributes.has_loss_marker ? 1 : 0);
 }
 
 }  // namespace
@@ -51,7 +62,11 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
       : owner_(owner),
         directory_(dirfrag.inode),
         object_version_(attributes.version),
-        has_backtrace_or_header_(attributes.backtrace || !header.empty()) {
+        has_backtrace_or_header_(attributes.backtrace || !header.empty()),
+        digest_("", attributes.version, 0) {
+    if (attributes.backtrace) digest_.add_xattr(cephfs::kBacktraceXattr, *attributes.backtrace);
+    if (attributes.layout) digest_.add_xattr(cephfs::kLayoutXattr, *attributes.layout);
+    digest_.add_omap_header(header);
     summary_.frag = dirfrag.frag;
     if (const auto fnode = evidence::try_decode_fnode(header)) {
       summary_.fnode = evidence::summarize_fnode(*fnode);
@@ -59,6 +74,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
   }
 
   void visit_entry(std::string_view omap_key, std::string_view value) override {
+    digest_.add_omap_entry(omap_key, value);
     ++summary_.key_count;
     const auto key = cephfs::parse_dentry_key(omap_key);
     if (!key || key->is_head()) ++head_key_count_;
@@ -89,6 +105,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     const bool is_empty = summary_.key_count == 0 && !has_backtrace_or_header_;
     owner_.totals_.counts.count_object(is_empty ? Category::kEmptyDirfrag : Category::kDirfrag);
     owner_.totals_.counts.dentry_count += summary_.key_count;
+    owner_.totals_.counts.checksum += digest_.get_checksum();
     if (is_empty) return;
     if (summary_.fnode &&
         head_key_count_ < static_cast<uint64_t>(summary_.fnode->fragstat.file_count) +
@@ -153,6 +170,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
   uint64_t object_version_;
   uint64_t head_key_count_ = 0;
   bool has_backtrace_or_header_;
+  store::ObjectDigest digest_;
   evidence::FragmentSummary summary_;
   std::vector<uint32_t> name_hashes_;
   std::map<evidence::Ownership, uint64_t> owner_counts_;
@@ -162,6 +180,8 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
                                           const ObjectAttributes* attributes) {
   const bool is_first = attributes != nullptr && id.index == 0;
   append_to_manifest(totals_.manifest, rados_namespace, id, is_first ? attributes->version : 0);
+  if (attributes != nullptr && !attributes->is_whiteout)
+    totals_.counts.checksum += compute_data_checksum(id, *attributes);
   data_object_.pool = pool_;
   data_object_.rados_namespace = rados_namespace;
   data_object_.index = id.index;
@@ -272,6 +292,13 @@ void EvidenceExtractor::visit_other_object(ObjectKind kind, std::string_view nam
     default:
       return totals_.counts.count_object(Category::kUnrecognized);
   }
+}
+
+void EvidenceExtractor::forward_counts(const ObjectCounts& counts) {
+  std::ranges::transform(totals_.counts.by_category, counts.by_category, totals_.counts.by_category.begin(),
+                         std::plus());
+  totals_.counts.dentry_count += counts.dentry_count;
+  totals_.counts.checksum += counts.checksum;
 }
 
 void EvidenceExtractor::forward_record(cephfs::InodeNumber inode, std::string_view payload) {

@@ -45,6 +45,7 @@ class EvidenceExtractor : public ObjectVisitor {
   // Passes on a record of another extractor, without the links of an ancestor chain that this one has
   // written.
   void forward_record(cephfs::InodeNumber inode, std::string_view payload);
+  void forward_counts(const ObjectCounts& counts);
   void forward_manifest(std::string_view manifest) { totals_.manifest += manifest; }
   // Returns the totals since the previous call. No dirfrag may be open.
   Totals take_totals() { return std::exchange(totals_, {}); }

@@ -43,7 +43,10 @@ static_assert(kCategoryNames.size() == static_cast<size_t>(Category::kUnrecogniz
 struct ObjectCounts {
   std::vector<uint64_t> by_category = std::vector<uint64_t>(kCategoryNames.size());
   uint64_t dentry_count = 0;
-  NSREBUILD_FIELDS(by_category, dentry_count)
+  // The sum of 32-bit hashes of what has been read of each dirfrag and data object. Only with the attributes
+  // of all later data objects is it the same on every scan path.
+  uint64_t checksum = 0;
+  NSREBUILD_FIELDS(by_category, dentry_count, checksum)
 
   void count_object(Category category) { ++by_category[static_cast<size_t>(category)]; }
 };

@@ -20,7 +20,6 @@
 namespace nsrebuild::store {
 namespace {
 
-constexpr size_t kMaxPendingCount = 128;
 constexpr std::chrono::microseconds kLogPollInterval{200};
 // A count, unlike a deadline, does not expire while the process is stopped.
 constexpr int kMaxLogPollCount = 50'000;

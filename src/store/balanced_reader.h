@@ -32,6 +32,8 @@ struct CopyRequest {
 // Thread-safe.
 class BalancedReader {
  public:
+  static constexpr size_t kMaxPendingCount = 128;
+
   // Throws StoreError with ETIMEDOUT if it cannot connect.
   explicit BalancedReader(const ConnectionOptions& options);
   ~BalancedReader();

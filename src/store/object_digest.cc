@@ -3,21 +3,24 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "base/serialize.h"
-
 namespace nsrebuild::store {
 
-ObjectDigest::ObjectDigest(std::string_view name, uint64_t version, uint64_t size) {
-  add_entry(name, serialize(std::pair(version, size)));
+uint64_t hash_bytes(std::string_view bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-void ObjectDigest::add_bytes(std::string_view bytes) {
-  value_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(), value_);
+ObjectDigest::ObjectDigest(std::string_view name, uint64_t version, uint64_t size)
+    : attribute_hash_(hash_bytes(name, size)), omap_hash_(version) {}
+
+void ObjectDigest::add_xattr(std::string_view name, std::string_view value) {
+  const bool is_evidence = name == "parent" || name == "layout";
+  (is_evidence ? evidence_xattr_hash_ : attribute_hash_) += hash_bytes(value, hash_bytes(name, 0));
 }
 
-void ObjectDigest::add_entry(std::string_view name, std::string_view value) {
-  add_bytes(name);
-  add_bytes(value);
+void ObjectDigest::add_omap_header(std::string_view header) { omap_hash_ = hash_bytes(header, omap_hash_); }
+
+void ObjectDigest::add_omap_entry(std::string_view key, std::string_view value) {
+  omap_hash_ = hash_bytes(value, hash_bytes(key, omap_hash_));
 }
 
 }  // namespace nsrebuild::store

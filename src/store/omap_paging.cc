@@ -5,6 +5,23 @@
 #include <utility>
 
 namespace nsrebuild::store {
+
+void OmapPageSizer::add_page(const ReadResult& page) {
+  entry_count_ += page.omap.size();
+  for (const auto& [key, value] : page.omap)
+    max_entry_bytes_ = std::max(max_entry_bytes_, key.size() + value.size());
+}
+
+uint64_t OmapPageSizer::compute_page_size(uint64_t byte_limit, size_t read_count) const {
+  constexpr uint64_t kMinEntryBytes = 1024;
+  constexpr uint64_t kMaxEntryBytes = 64 << 10;  // The default mds_max_xattr_pairs_size.
+  constexpr uint64_t kMaxPageSize = 1024;
+  constexpr uint64_t kMaxGrowthFactor = 32;
+  const uint64_t total_count =
+      std::min(byte_limit / std::max(max_entry_bytes_, kMinEntryBytes),
+               std::max(byte_limit / kMaxEntryBytes, entry_count_ * kMaxGrowthFactor));
+  return std::clamp<uint64_t>(total_count / read_count, 1, kMaxPageSize);
+}
 namespace {
 
 // Passes the pages after the key `start_after` to `consume`, until it returns false.

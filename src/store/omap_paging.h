@@ -10,6 +10,18 @@
 
 namespace nsrebuild::store {
 
+// An OSD limits a page only by its entry count, so the earlier entries must predict the next page's bytes.
+class OmapPageSizer {
+ public:
+  void add_page(const ReadResult& page);
+  // Returns OmapRange::max_entries for each of `read_count` reads that share `byte_limit`.
+  uint64_t compute_page_size(uint64_t byte_limit, size_t read_count = 1) const;
+
+ private:
+  uint64_t entry_count_ = 0;
+  uint64_t max_entry_bytes_ = 0;
+};
+
 // Calls `consume` for each omap entry of `object` whose key extends `prefix`, in key order. It may move from
 // its arguments.
 void for_each_omap_entry(ObjectReader& reader, const ObjectId& object, std::string_view prefix,

@@ -43,6 +43,7 @@ struct PartialDigest {
   std::optional<int32_t> osd;          // The sender of the earlier pages.
   bool has_page = false;               // Whether the last read had a result.
   bool has_more_omap = false;
+  OmapPageSizer page_sizer;
 
   void add_page(const ReadResult& page) {
     has_page = true;
@@ -50,10 +51,11 @@ struct PartialDigest {
     if (!page.exists) return digest.reset();
     if (!digest) {
       digest.emplace(next_read.object.name, page.version, page.size);
-      for (const auto& [name, value] : page.xattrs) digest->add_entry(name, value);
-      digest->add_bytes(page.omap_header);
+      for (const auto& [name, value] : page.xattrs) digest->add_xattr(name, value);
+      digest->add_omap_header(page.omap_header);
     }
-    for (const auto& [key, value] : page.omap) digest->add_entry(key, value);
+    for (const auto& [key, value] : page.omap) digest->add_omap_entry(key, value);
+    page_sizer.add_page(page);
     if (has_more_omap) next_read.omap_range->start_after = page.omap.back().first;
   }
 };
@@ -143,7 +145,8 @@ class RadosReplicaComparator : public ReplicaComparator {
   }
 
   std::vector<std::optional<CopyDigest>> digest_copies(PoolId pool, std::span<const ReplicaRequest> requests,
-                                                       uint32_t copy_index) override {
+                                                       uint32_t copy_index, uint64_t byte_limit,
+                                                       OmapPageSizer& first_page_sizer) override {
     std::vector<std::optional<CopyDigest>> digests(requests.size());
     std::vector<PartialDigest> objects;
     for (size_t index = 0; index < requests.size(); ++index)
@@ -151,12 +154,19 @@ class RadosReplicaComparator : public ReplicaComparator {
     while (!objects.empty()) {
       std::vector<CopyRequest> reads;
       reads.reserve(objects.size());
+      const size_t pending_count = std::min(objects.size(), BalancedReader::kMaxPendingCount);
       for (PartialDigest& object : objects) {
+        object.next_read.omap_range->max_entries =
+            object.has_page ? object.page_sizer.compute_page_size(byte_limit / pending_count)
+                            : first_page_sizer.compute_page_size(byte_limit, pending_count);
         reads.push_back({object.next_read, copy_index});
         object.has_page = false;
       }
-      const std::vector<std::optional<int32_t>> osds = get_reader().read_objects(
-          reads, [&](size_t index, const ReadResult& result) { objects[index].add_page(result); });
+      const std::vector<std::optional<int32_t>> osds =
+          get_reader().read_objects(reads, [&](size_t index, const ReadResult& result) {
+            objects[index].add_page(result);
+            first_page_sizer.add_page(result);
+          });
       std::vector<PartialDigest> unfinished_objects;
       for (auto osd = osds.begin(); PartialDigest & object : objects) {
         const int32_t sender = osd++->value_or(-1);
@@ -165,7 +175,9 @@ class RadosReplicaComparator : public ReplicaComparator {
         if (object.has_more_omap) {
           unfinished_objects.push_back(std::move(object));
         } else {
-          digests[object.request_index] = {sender, object.digest ? object.digest->get_value() : 0};
+          digests[object.request_index] =
+              object.digest ? CopyDigest{sender, object.digest->get_value(), object.digest->get_checksum()}
+                            : CopyDigest{sender, 0, 0};
         }
       }
       objects = std::move(unfinished_objects);

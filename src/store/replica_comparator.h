@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "store/object_store.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::store {
 
@@ -34,6 +35,7 @@ struct ReplicaResult {
 struct CopyDigest {
   int32_t osd = -1;
   uint64_t digest = 0;  // An ObjectDigest of all that compare_copies compares. 0 for an absent object.
+  std::optional<uint32_t> checksum;  // ObjectDigest::get_checksum, or 0 for an absent object. Not serialized.
   NSREBUILD_FIELDS(osd, digest)
 };
 
@@ -68,10 +70,12 @@ class ReplicaComparator {
   virtual std::vector<PgCopies> list_pg_copies(PoolId pool) = 0;
 
   // Reads one copy of each object, without any repetition. `copy_index` is only a hint, so each result names
-  // its OSD. A result is nullopt unless one known OSD has returned all of the object.
+  // its OSD. A result is nullopt unless one known OSD has returned all of the object. `byte_limit` is for the
+  // omap pages in flight. `first_page_sizer` gets every page, and so predicts the objects of later calls.
   virtual std::vector<std::optional<CopyDigest>> digest_copies(PoolId pool,
                                                                std::span<const ReplicaRequest> requests,
-                                                               uint32_t copy_index) = 0;
+                                                               uint32_t copy_index, uint64_t byte_limit,
+                                                               OmapPageSizer& first_page_sizer) = 0;
 };
 
 }  // namespace nsrebuild::store

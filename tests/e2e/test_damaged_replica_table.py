@@ -4,9 +4,11 @@ import pytest
 
 from harness import damage
 from harness.devices import UNCOMPRESSED_CONF, restart_with_flipped_bit
+from harness.faults import EXIT_REFUSED
 from harness.objects import format_object_name
 from test_damaged_tables import write_files
-from test_replica_copies import locate_object
+from test_replica_copies import locate_object, restart_after_edits
+from test_uncounted_replica import split_pgs
 
 DIRECTORY_COUNT = 400  # The OSD then reads that block only for this dirfrag and its neighbors.
 
@@ -30,3 +32,22 @@ def test_plan_aborts_no_replica(start_cluster, scan_path):
     assert result.returncode == 0, result.stderr
     (finding,) = (record for record in cluster.read_audit_log() if record["code"] == "replica-unreadable")
     assert finding["detail"].startswith(f"PG {pg_id}: the database of osd.{replica} is damaged")
+
+
+def test_object_that_the_primary_lacks_is_refused_beside_a_damaged_replica(start_cluster):
+    """The statistics of a split PG are estimates, so only the other replica's digests show the object."""
+    conf = {**UNCOMPRESSED_CONF, "osd_scrub_invalid_stats": "false"}
+    cluster = start_cluster(osds=3, replicas=3, pgs=1, manager=True, device_access=True, conf=conf)
+    with cluster.mount_client() as client:
+        client.call_function(write_files, {f"/d/x{index}": 1 for index in range(DIRECTORY_COUNT)})
+        names = [format_object_name(client.get_inode(f"/d/x{index}")) for index in range(200, 240)]
+    cluster.fail_flushed_filesystem()
+    cluster.run_monitor_command("osd pool set", pool=cluster.metadata_pool, var="pg_num_min", val="0")
+    split_pgs(cluster, cluster.metadata_pool)
+    pg_id, (primary, replica, _) = locate_object(cluster, names[0])
+    absent_name = next(name for name in names[1:] if locate_object(cluster, name)[0] == pg_id)
+    restart_after_edits(cluster, primary, [(absent_name, "remove")])
+    value = cluster.open_pool(cluster.metadata_pool).get_xattr(names[0], "parent")
+    restart_with_flipped_bit(cluster, replica, pg_id, value)
+    refusal = cluster.run_nsrebuild("plan", expected_code=EXIT_REFUSED).stderr
+    assert f"of {absent_name} in PG {pg_id}, " in refusal and "another OSD has none" in refusal

@@ -10,6 +10,7 @@ from harness.faults import EXIT_REFUSED
 from harness.objects import format_object_name, read_object, read_omap
 from harness.pgs import query_pg, stop_osd, wait_until_peered
 from harness.process import wait_until
+from harness.scan_paths import restrict_devices
 from harness.tree import DATA_FIELDS, assert_trees_equal
 from test_runbook import configure_keyrings, run_section, start_agent
 from test_unsafe_pools import SCRUB_CONF, create_tree
@@ -111,16 +112,19 @@ def test_each_kind_of_bad_copy_is_refused_until_the_runbook_has_repaired_it(star
     assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
 
 
-@pytest.mark.parametrize("scan_path", ["device", "agent"])
+@pytest.mark.parametrize("scan_path", ["device", "replica_device", "agent"])
 def test_bad_data_without_a_digest_is_refused(start_cluster, scan_path):
     cluster = start_cluster(osds=2, replicas=2, pgs=1, device_access=True)
     create_tree(cluster)
     pool = cluster.open_pool(cluster.metadata_pool)
     for name in DATA_OBJECTS:
         pool.write(name, read_object(pool, name)[1:2], 1)  # A partial write drops the digest.
-    _, (primary, _) = locate_object(cluster, JOURNAL_OBJECT)
+    _, (primary, replica) = locate_object(cluster, JOURNAL_OBJECT)
     restart_after_edits(cluster, primary, [make_data_edit(cluster, name) for name in DATA_OBJECTS])
-    result = cluster.run_nsrebuild("plan", "--scan-path", scan_path, expected_code=None)
+    options = (
+        restrict_devices(cluster, replica) if scan_path == "replica_device" else ["--scan-path", scan_path]
+    )
+    result = cluster.run_nsrebuild("plan", *options, expected_code=None)
     assert result.returncode == EXIT_REFUSED, "the primary's data was believed"
     assert f"the copies of {len(DATA_OBJECTS)} objects differ" in result.stderr
 

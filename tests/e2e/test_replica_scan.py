@@ -7,7 +7,7 @@ from harness.devices import UNCOMPRESSED_CONF, restart_with_flipped_bit
 from harness.objects import format_object_name
 from harness.pgs import list_pg_ids, query_pg, wait_until_peered
 from harness.process import wait_until
-from harness.scan_paths import PlanResult
+from harness.scan_paths import DEVICE_ENVIRONMENT, PlanResult, restrict_devices
 from test_backfill_during_comparison import CONF as BACKFILL_CONF
 from test_comparison_paths import read_last_comparison
 from test_damaged_tables import write_files
@@ -17,8 +17,6 @@ from test_scan_paths import build_damaged_tree
 from test_unsafe_pools import SCRUB_CONF
 
 HOST_CONF = {"crush_location": "root=default host=host$id"}
-# A process then reads only the OSDs of its --osd-directory, and not all those beside `osd_data`.
-DEVICE_ENVIRONMENT = {"NSREBUILD_DISABLE_DEVICE_ACCESS": "0", "CEPH_ARGS": "--osd_data=/nonexistent/osd"}
 REPLICA_COUNTER = "replica_decoded_objects"
 
 
@@ -40,12 +38,6 @@ def read_content(cluster):
     job = cluster.query_nsrebuild("status")
     del job["scan"]["osd_decoded_object_count"], job["scan"]["device_decoded_object_count"]
     return job["scan"], job["plan"], cluster.read_audit_log()
-
-
-def restrict_devices(cluster, *osds):
-    """Returns the options of a command that reads only the devices of `osds`."""
-    cluster.environment.update(DEVICE_ENVIRONMENT)
-    return [f"--osd-directory={cluster.directory}/osd.{osd}" for osd in osds]
 
 
 def lose_directory(cluster):

@@ -6,8 +6,8 @@ from harness import damage
 from harness.objects import format_object_name
 from harness.pgs import query_pg, wait_until_peered
 from harness.process import wait_until
+from harness.scan_paths import restrict_devices
 from test_replica_copies import locate_object, restart_after_edits
-from test_replica_scan import restrict_devices
 
 CONTENT = bytes(range(256)) * (5 << 12)  # Two objects.
 

@@ -10,6 +10,8 @@ CLASS_CONF = {
 # On any other release the class must disable itself, and the tests check the fallback's result.
 IS_CLASS_SUPPORTED = get_ceph_major_version() == 16
 SCAN_PATHS = ("device", "osd", "agent")
+# A process then reads only the OSDs of its --osd-directory, and not all those beside `osd_data`.
+DEVICE_ENVIRONMENT = {"NSREBUILD_DISABLE_DEVICE_ACCESS": "0", "CEPH_ARGS": "--osd_data=/nonexistent/osd"}
 
 
 class PlanResult:
@@ -29,6 +31,12 @@ class PlanResult:
         uses_class = scan_path == "osd" and IS_CLASS_SUPPORTED
         assert self.osd_fraction > min_fraction if uses_class else self.osd_fraction == 0
         assert not self.fallback_counts
+
+
+def restrict_devices(cluster, *osds):
+    """Returns the options of a command that reads only the devices of `osds`."""
+    cluster.environment.update(DEVICE_ENVIRONMENT)
+    return [f"--osd-directory={cluster.directory}/osd.{osd}" for osd in osds]
 
 
 def run_plan(cluster, scan_path):

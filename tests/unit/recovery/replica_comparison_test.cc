@@ -43,9 +43,9 @@ class ReplicatedCluster : public lab::MemoryCluster, store::ReplicaComparator {
     return {{"1.0", {}, acting_osds, std::vector<std::string>(acting_osds.size())}};
   }
 
-  std::vector<std::optional<store::CopyDigest>> digest_copies(store::PoolId /*pool*/,
-                                                              std::span<const store::ReplicaRequest> batch,
-                                                              uint32_t copy_index) override {
+  std::vector<std::optional<store::CopyDigest>> digest_copies(
+      store::PoolId /*pool*/, std::span<const store::ReplicaRequest> batch, uint32_t copy_index,
+      uint64_t /*byte_limit*/, store::OmapPageSizer& /*first_page_sizer*/) override {
     const std::lock_guard lock(mutex_);
     std::vector<std::optional<store::CopyDigest>> digests;
     for (const store::ReplicaRequest& request : batch) {

@@ -1,0 +1,37 @@
+# The scan had read another copy than the comparison
+
+**Found** by reading, by the models that wrote and tested the [digests](replica-digests.md) and the [scan of replicas](replica-scan.md). The tests below first showed each history.
+
+| History | Result before |
+|---|---|
+| The primary has wrong dentry values. It is scanned, and replaced before the digests | Exit code 0, with two files' names swapped |
+| The primary's agent is dead, and the scanned replica has another valid backtrace, size or clone | Another plan than without the fault, against P4 |
+| The primary lacks an object, and the replicas' agents die after the scan | Not noticed |
+| The primary lacks an object that the scanned replica has without a backtrace | The scan repeated that task for good |
+
+**Cause.** The checks compared the copies that could be read after the scan, with each other. Nothing recorded what the scan had read.
+
+**Fix.** The extractor, which all scan paths share, sums a 32-bit hash of what it reads of each dirfrag and data object.
+
+- The digests of the metadata pool give the same sum for each copy. The scan's total must equal theirs, and the copies' sums must be equal, or the job needs `--restart`. That also covers a copy that is repaired between its digests and their confirmation.
+  A PG without a completely digested copy is read again from its primary.
+- The ranges of data PGs that were scanned from a replica are read again from the primary, beside the planner: from its devices if its agent has returned, and else through librados. The replica's agent is not needed.
+  A replica leaves objects with clones to the primary, because trimming changes them between two reads.
+
+Both checks follow that for outside writes, which explains any difference that a write has caused. No mount writes before the seal.
+
+| Rejected | Reason |
+|---|---|
+| The full digest of the scanned replica | It includes the objects that the replica leaves to the primary, so a replica's lost backtrace would refuse a job that has not used it |
+| A digest of each object from the scan | A shuffle of 19 million records at full size |
+| Read the metadata again only after a peering | It misses a bad primary that is down only during the digests |
+| Never scan a replica | The same reads, but before the planner and not beside it |
+
+**Cost.** COST
+
+With a dead agent, its OSDs again serve one read for each data object, as in 0.4.0, but beside the planner. The seal waits for that. It was 73 s for one OSD on 496 hosts, and was not measured again.
+On hard drives it can take hours, so a dead agent should be restarted.
+
+**Not covered.** If an OSD is down, RADOS itself serves another copy of a data object. The checksum omits the data of journals and the omaps of tables, so a wrong one is missed if its OSD fails between its read and its digests.
+
+**Tests.** `test_replaced_bad_primary.py` and `test_primary_behind_scanned_replica.py`.
