@@ -8,8 +8,8 @@
 
 **Fix.** A job stores the end of such a journal. Its successor takes a journal with the same end for reverted, unless an MDS has run since.
 
-**Still open.** `cleanup`, or another state pool, loses that record. An xattr on the restored object would survive both, but `undo` promises the prior bytes and xattrs of each object.
+**Limit.** [`cleanup` keeps that record](bug-cleanup-lost-last-writers.md), but a job in another state pool lacks it. An xattr on the restored object would serve that too, but `undo` promises the prior bytes and xattrs of each object.
 
 **Cost.** One record for such a journal.
 
-**Test.** `test_reverted_journal_is_reported_after_undo`, whose `cleanup` case is an expected failure.
+**Test.** `test_reverted_journal_is_reported_after_undo`.

@@ -45,7 +45,7 @@ object has the same mtime, size and `truncate_seq`: the rules only ask who set t
 
 **Cost.** Two more sealed datasets in format 3, with one record for each such file and job. Each job after the first has one more stage of one task.
 
-**Undecidable** once `cleanup` has deleted the undone job, or an MDS has run. These leave the same object, with nsrebuild as its last writer:
+**Undecidable** once the state pool is deleted ([`cleanup` keeps the record](bug-cleanup-lost-last-writers.md)), or an MDS has run. These leave the same object, with nsrebuild as its last writer:
 
 1. A client overwrote the open file.
 2. A tool set and removed an xattr of its object 0 at that time.

@@ -7,6 +7,7 @@
 #include "engine/state/job_salvage.h"
 #include "job/job_owner.h"
 #include "publish/mount_lease.h"
+#include "recovery/inherited/deleted_job_writers.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
@@ -165,6 +166,7 @@ void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log, const en
   }
   publish::revoke_mount_lease(job);
   admin::store_clients_of_deleted_job(job);
+  store_writers_of_deleted_job(job);
   job.delete_state();
 }
 

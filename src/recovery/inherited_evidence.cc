@@ -6,6 +6,7 @@
 #include "evidence/system_evidence.h"
 #include "planner/object_writers.h"
 #include "recovery/inherited/damaged_ranges.h"
+#include "recovery/inherited/deleted_job_writers.h"
 #include "recovery/inherited/earlier_plan.h"
 #include "recovery/inherited/inferred_owners.h"
 #include "recovery/inherited/lost_attributes.h"
@@ -73,13 +74,13 @@ uint64_t find_planned_predecessor(
 
 void copy_writer_datasets(engine::TaskContext& context, const job::RecoveryJob& job) {
   const auto number = deserialize<uint64_t>(context.get_task_parameters());
-  if (number == 0) return;
+  const auto emit_record = [&](const std::string& dataset, uint64_t key, std::string_view payload) {
+    context.get_output(dataset).append_payload(key, payload);
+  };
+  if (read_writers_of_deleted_job(job, number, emit_record) || number == 0) return;
   EarlierPlan plan(job, number);
-  for (const std::string& dataset : list_writer_datasets()) {
-    plan.read_entries(dataset, {}, [&](uint64_t key, std::string_view payload) {
-      context.get_output(dataset).append_payload(key, payload);
-    });
-  }
+  for (const std::string& dataset : list_writer_datasets())
+    plan.read_entries(dataset, {}, std::bind_front(emit_record, dataset));
 }
 
 // It runs without a predecessor too, as in inherit_writer_datasets.

@@ -22,8 +22,8 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
 
 // Returns the names of the datasets that hold what a job has derived from the last writers of objects.
 std::vector<std::string> list_writer_datasets();
-// Copies them from the newest earlier job with a plan, unless an MDS has run since that job. They include the
-// records of that job's predecessors. Runs before the scan.
+// Copies them from the newest earlier job with a plan, deleted or not, unless an MDS has run since that job.
+// They include the records of that job's predecessors. Runs before the scan.
 void inherit_writer_datasets(engine::StageRunner& runner, const job::RecoveryJob& job);
 
 // Appends the predecessors' unfinished moves and the effects of their mounts to evidence::kEvidenceDataset.
