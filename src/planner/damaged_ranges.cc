@@ -34,7 +34,6 @@ rules::PoolGaps read_pool_gaps(engine::DatasetReader& reader) {
 }
 
 void store_damaged_ranges(engine::Coordinator& coordinator, const StageParameters& parameters) {
-  if (!parameters.has_damaged_pgs()) return;
   PoolRanges ranges;
   add_gaps(parameters.pool_gaps, ranges);
   for (const auto& [pool, pg_indexes] : parameters.damaged_pgs) {

@@ -7,7 +7,7 @@
 
 namespace nsrebuild::planner {
 
-// The engine value, a rules::PoolGaps. It is absent if there are no such ranges.
+// The engine value, a rules::PoolGaps. It is absent if no object seems lost, and in the jobs of 0.4.0.
 constexpr std::string_view kDamagedRangesValue = "damaged_ranges";
 
 // Returns the union of the records of rules::kPoolGapsDataset.

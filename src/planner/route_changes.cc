@@ -36,6 +36,7 @@ class DirectoryRouter {
     for (const evidence::FragmentSummary& stored : directory.fragments) {
       if (rules::is_leftover(directory.frag_tree, stored)) changed_frags_.insert(stored.frag);
     }
+    if (!changed_frags_.empty()) keep_pending_mtime();
     for (const Frag frag : changed_frags_) {
       const bool is_leaf = rules::is_leaf(directory.frag_tree, frag);
       emit_fragment(frag, is_leaf          ? FragmentEdit::kLeaf
@@ -62,8 +63,26 @@ class DirectoryRouter {
     emitter_.emit_object_edit(get_target(frag), std::forward<Change>(change));
   }
 
+  // The inode gets the newest mtime with its statistics, which are published after the fragments. Until then,
+  // a leaf must have it in `fragstat`: the changes remove other fragments, and replace `accounted_fragstat`.
+  void keep_pending_mtime() {
+    const rules::DirectoryState& directory = resolution_.directory;
+    const cephfs::Time mtime = rules::find_newest_fragment_mtime({.fragments = directory.fragments});
+    const bool has_summary = resolution_.summary && resolution_.summary->directory;
+    if (mtime <= (has_summary ? resolution_.summary->directory->dirstat.mtime : cephfs::Time{})) return;
+    for (const evidence::FragmentSummary& stored : directory.fragments) {
+      if (stored.fnode && stored.fnode->fragstat.mtime == mtime &&
+          rules::is_leaf(directory.frag_tree, stored.frag))
+        return;
+    }
+    pending_mtime_ = mtime;
+    changed_frags_.insert(directory.frag_tree.get_leaves().front());
+  }
+
   void emit_fragment(Frag frag, FragmentEdit::Role role) {
-    FragmentEdit edit{.role = role, .min_version = resolution_.directory.journal_fnode_version};
+    FragmentEdit edit{.role = role,
+                      .min_version = resolution_.directory.journal_fnode_version,
+                      .min_mtime = pending_mtime_};
     if (const evidence::FragmentSummary* stored = rules::find_fragment(resolution_.directory, frag)) {
       edit.stored = *stored;
       edit.stored->names = {};  // The builder does not use it.
@@ -80,6 +99,7 @@ class DirectoryRouter {
   Emitter& emitter_;
   std::optional<plan::PlannedDirectory> planned_;
   std::set<Frag> changed_frags_;
+  cephfs::Time pending_mtime_;
 };
 
 }  // namespace

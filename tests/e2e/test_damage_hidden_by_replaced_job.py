@@ -132,6 +132,29 @@ def test_damaged_pg_of_a_job_without_stored_ranges_is_inherited(start_cluster):
 
 
 @resumed_and_replaced
+def test_doubt_about_one_file_does_not_mark_its_pg_as_damaged(start_cluster, options):
+    """After a journal loss, an absent object 0 may never have been written, so it proves no damage to its PG."""
+    cluster = start_cluster(pgs=1, device_access=True)
+    with cluster.mount_client() as client:
+        for directory in ("/scratch", "/project"):
+            client.make_directories(directory)
+        client.write_file("/project/sparse", b"first")
+        client.write_file("/project/sparse", b"last", 2 * OBJECT_SIZE)
+        client.write_file("/project/other", b"last", OBJECT_SIZE)
+        name = format_object_name(client.get_inode("/project/other"))
+    cluster.fail_flushed_filesystem()
+    damage.delete_objects(cluster, [name], cluster.data_pool)
+    damage.delete_journal(cluster, 0)
+    cluster.run_nsrebuild("plan")
+    assert "data-uncertain" in list_path_findings(cluster, "/project/other")
+    write_through_mount(cluster, "/scratch/new")
+
+    cluster.recover_filesystem(*options)
+
+    assert "data-uncertain" not in list_path_findings(cluster, "/project/sparse")
+
+
+@resumed_and_replaced
 def test_file_without_objects_in_a_damaged_pg_keeps_its_name(start_cluster, options):
     cluster = lose_objects_and_publish(start_cluster, file_size=4, lost_index=0, loses_journal=True)
 

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "planner/records.h"
 #include "publish/commit_table.h"
 #include "recovery/inherited/earlier_plan.h"
 #include "recovery/inherited/evidence_access.h"
@@ -64,6 +65,9 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
     } else if (stored_version == version && newest.summary->directory && is_uncommitted(inode)) {
       // No mount has changed it. Its entries may not be repaired yet, and depend on its deletion.
       write_record(inode, evidence::Deletion{});
+      // The job may have replaced the backtraces that showed that it exists.
+      context.get_output(planner::kRequiredParentsDataset)
+          .append_record(evidence::get_inode_key(inode), planner::ParentRequirement{});
     } else if (evidence.is_unlinked_by_mount ||
                (evidence.is_deleted ? task.control.has_client_writes && stored_version >= version
                                     : is_written)) {
