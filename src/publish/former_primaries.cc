@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cephfs/backtrace.h"
 #include "evidence/plausibility.h"
 
 namespace nsrebuild::publish {
@@ -52,7 +53,6 @@ std::optional<std::string> get_value_between_passes(std::string_view omap_key, c
 
 RemovalKind classify_removal(const plan::ObjectChange& part, Side side) {
   const bool is_publication = side == &ValueChange::prior;
-  // A successor without this job's state would distrust a backtrace that precedes its dentry.
   if (part.omap.empty()) return RemovalKind::kNone;
   if (is_publication ? part.removes_object : !part.prior_version) return RemovalKind::kWhole;
   const bool has_former_primary = std::ranges::any_of(
@@ -61,7 +61,9 @@ RemovalKind classify_removal(const plan::ObjectChange& part, Side side) {
   if (!has_former_primary && !is_publication) return RemovalKind::kNone;
   // Only the last part has the header. A rename within one write is atomic.
   const bool is_only_part = part.part_index == 0 && part.omap_header;
-  if (is_only_part &&
+  // A successor without this job's state would misread a backtrace that precedes its dentry.
+  const bool writes_backtrace = is_publication && part.xattrs.contains(cephfs::kBacktraceXattr);
+  if (is_only_part && !writes_backtrace &&
       std::ranges::includes(list_primary_inodes(part, side), list_primary_inodes(part, get_other_side(side))))
     return RemovalKind::kWhole;
   return has_former_primary ? RemovalKind::kSeparate : RemovalKind::kNone;
@@ -77,10 +79,18 @@ void subtract_entry(std::string& header, std::string_view value) {
   header = cephfs::encode_fnode(*fnode);
 }
 
-bool are_equal_except_counts(std::string_view header, std::string_view other_header) {
+void restore_fnode_version(std::string& header, std::string_view prior_header) {
+  std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(header);
+  if (!fnode) return;
+  fnode->version = evidence::try_decode_fnode(prior_header).value_or(cephfs::Fnode{}).version;
+  header = cephfs::encode_fnode(*fnode);
+}
+
+bool are_equal_except_removals(std::string_view header, std::string_view other_header) {
   std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(header);
   const std::optional<cephfs::Fnode> other = evidence::try_decode_fnode(other_header);
   if (!fnode || !other) return false;
+  fnode->version = other->version;
   fnode->fragstat.file_count = other->fragstat.file_count;
   fnode->fragstat.subdirectory_count = other->fragstat.subdirectory_count;
   return cephfs::encode_fnode(*fnode) == cephfs::encode_fnode(*other);

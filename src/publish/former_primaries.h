@@ -22,7 +22,7 @@ std::optional<std::string> get_value_between_passes(std::string_view omap_key, c
 
 enum class RemovalKind : uint8_t {
   kNone,      // The second pass writes the change, which has no former primary dentry.
-  kWhole,     // It inserts no primary dentry, so the first pass writes all of it.
+  kWhole,     // It inserts no primary dentry and writes no backtrace, so the first pass writes all of it.
   kSeparate,  // The first pass only removes the former primary dentries, with an additional write.
 };
 
@@ -33,7 +33,10 @@ RemovalKind classify_removal(const plan::ObjectChange& part, Side side);
 // Lowers the entry count in the fnode `header` for the primary dentry `value`, so that a later job does not
 // report a missing entry. A corrupt header stays unchanged.
 void subtract_entry(std::string& header, std::string_view value);
-// Whether `header` and `other_header` are fnodes that differ at most in their entry counts.
-bool are_equal_except_counts(std::string_view header, std::string_view other_header);
+// Gives the fnode `header` the version of `prior_header`. The planned one would tell a later job that a
+// client has removed the names that an undo removes. A corrupt `header` stays unchanged.
+void restore_fnode_version(std::string& header, std::string_view prior_header);
+// Whether `header` and `other_header` are fnodes that differ at most in their entry counts and versions.
+bool are_equal_except_removals(std::string_view header, std::string_view other_header);
 
 }  // namespace nsrebuild::publish

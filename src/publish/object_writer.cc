@@ -85,7 +85,7 @@ bool match_contents(const ObjectChange& change, const store::ReadResult& stored,
   const bool matches_header =
       match_bytes(change.omap_header, stored.omap_header) ||
       (allows_removals &&
-       are_equal_except_counts(((*change.omap_header).*side).value_or(""), stored.omap_header));
+       are_equal_except_removals(((*change.omap_header).*side).value_or(""), stored.omap_header));
   return matches_header && match_bytes(change.data, stored.data) &&
          match_entries(change.omap, stored.omap, side, allows_removals) &&
          match_entries(change.xattrs, stored.xattrs, side);
@@ -329,7 +329,9 @@ store::WriteRequest make_removal_request(const ObjectChange& removal, const stor
       subtract_entry(header, value);
     }
   }
-  if (removal.omap_header) request.omap_header = std::move(header);
+  if (!removal.omap_header) return request;
+  if (side == &ValueChange::planned) restore_fnode_version(header, removal.omap_header->prior.value_or(""));
+  request.omap_header = std::move(header);
   return request;
 }
 

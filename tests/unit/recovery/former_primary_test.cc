@@ -135,6 +135,28 @@ TEST_F(FormerPrimaryTest, PromotedHardLinkSurvivesAnOutsideWriteAfterEachWriteOf
   }
 }
 
+// Two directories exchange a file, so the first write of the second pass restores the source of one move.
+TEST_F(FormerPrimaryTest, MovedFileKeepsItsModeAfterEachWriteOfAnUndo) {
+  const std::array names{"first", "second"};
+  const std::array directories{filesystem_.add_directory(kRootInode, names[0]),
+                               filesystem_.add_directory(kRootInode, names[1])};
+  for (const size_t index : {0, 1}) {
+    const InodeNumber file = filesystem_.add_file(directories[index], "file");
+    filesystem_.write_backtrace(kDataPool, file, {{directories[1 - index], "moved", 500}});
+  }
+  const uint32_t mode = filesystem_.read_dentry(directories[0], "file").store.inode.mode;
+  make_plan();
+  run_request(RequestKind::kRepair);
+  check_each_crash([&] { run_request(RequestKind::kUndo); },
+                   [&] {
+                     if (has_dentry(directories[0], "file") == has_dentry(directories[1], "file")) return;
+                     start_and_stop_mds();  // The writes then stay.
+                     recover_filesystem({.restart = true});
+                     for (const InodeNumber directory : directories)
+                       EXPECT_EQ(filesystem_.read_dentry(directory, "moved").store.inode.mode, mode);
+                   });
+}
+
 TEST_F(FormerPrimaryTest, OldJournalCannotBeReplayedOverAMove) {
   store_.write_object({.object = get_pointer_object(),
                        .replace_data = cephfs::encode_journal_pointer({cephfs::get_journal_inode(0)})});
