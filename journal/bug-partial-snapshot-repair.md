@@ -19,7 +19,6 @@ an unbegun copy would be inherited without its old_inode.
 
 **Cost.** If the old plan has snapshots, one shuffle of its dentries, and one read of the keys of each inode that gets a snapshot dentry.
 
-**Limit.** Nothing is inherited or rolled back once an MDS has run, which takes an overridden interlock, or if part of the plan is unreadable. A publisher that was killed between its passes then still costs a snapshot
-its entry: `test_snapshot_keeps_that_file_without_the_replaced_plan` is expected to fail. Storing the copy with the removal would fix that case, and was not built.
+**Limit.** Nothing is inherited or rolled back once an MDS has run, which takes an overridden interlock. [A damaged plan](bug-snapshot-repair-of-damaged-plan.md) had the same effect.
 
 **Test.** `test_snapshot_repair_of_replaced_job.py`.

@@ -12,6 +12,7 @@
 #include "engine/runs/run.h"
 #include "evidence/plausibility.h"
 #include "planner/dirfrag_reader.h"
+#include "publish/log_shard_writer.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::publish {
@@ -39,10 +40,6 @@ uint64_t hash_identity(const DentryIdentity& identity) {
 
 std::string format_move_key(const DentryIdentity& identity) {
   return fmt::format("{:x}/{}", identity.first, identity.second);
-}
-
-store::ObjectId select_shard(const std::vector<store::ObjectId>& shards, uint64_t identity_hash) {
-  return shards[((identity_hash >> 32) * shards.size()) >> 32];
 }
 
 struct DentryChange {
@@ -158,7 +155,7 @@ bool needs_log_entry(const Move& move, bool is_plan_damaged) {
 }
 
 struct WriteStage {
-  std::vector<store::ObjectId> shards;  // Each has a contiguous key range, so a task writes to few of them.
+  std::vector<store::ObjectId> shards;
   bool is_plan_damaged = false;
   NSREBUILD_FIELDS(shards, is_plan_damaged)
 };
@@ -166,11 +163,7 @@ struct WriteStage {
 void write_move_log_range(engine::TaskContext& context) {
   const auto stage = deserialize<WriteStage>(context.get_stage_parameters());
   engine::GroupReader changes(context, kDentryChangesDataset);
-  store::WriteRequest request;
-  size_t request_bytes = 0;
-  const auto flush_request = [&] {
-    if (std::exchange(request_bytes, 0) > 0) context.get_store().write_object(std::exchange(request, {}));
-  };
+  LogShardWriter writer(context.get_store(), stage.shards);
   engine::for_each_key_batch(context, {kDentryChangesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       std::map<DentryIdentity, Move> moves;
@@ -178,17 +171,12 @@ void write_move_log_range(engine::TaskContext& context) {
         Move& move = moves[change.identity];
         add_dentry_change(std::move(change), move);
       });
-      const store::ObjectId shard = select_shard(stage.shards, key);
       for (const auto& [identity, move] : moves) {
-        if (!needs_log_entry(move, stage.is_plan_damaged)) continue;
-        std::string value = engine::encode_record(move);
-        if (request.object != shard || request_bytes + value.size() > kMaxBatchBytes) flush_request();
-        request.object = shard;
-        request_bytes += value.size();
-        request.set_omap.emplace(format_move_key(identity), std::move(value));
+        if (needs_log_entry(move, stage.is_plan_damaged))
+          writer.add_entry(key, format_move_key(identity), engine::encode_record(move));
       }
     }
-    flush_request();
+    writer.flush_entries();
   });
 }
 

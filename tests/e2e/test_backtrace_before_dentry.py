@@ -1,20 +1,16 @@
-"""A publication is killed between its passes, and its writes stay because a part of its state is lost.
+"""A publication is killed, and its writes stay because a part of its state is lost.
 
-The second pass has not stored the dentry of a promoted hard link. If the first had stored its backtrace, the
-successor would take that for a forged one or for a lost rename.
+The second pass has not stored the dentry of a promoted hard link. The successor must not take the backtrace
+that names it for a forged one or for a lost rename.
 """
 
-import re
 import time
 
 import pytest
-import rados
 
+from harness import faults
 from harness.process import wait_for_later_second
-from harness.replacement import kill_publisher_after_first_pass
-
-STATE_POOL = "nsrebuild.cephfs"
-LOST_OBJECT_PATTERNS = {"none": "", "recovery_control": "recovery_control", "runs": r"run\..*", "all": ".*"}
+from harness.replacement import LOST_STATE_PATTERNS, PUBLISHER_KILLS, delete_job_state
 
 
 def create_link_to_journaled_stray(cluster):
@@ -40,16 +36,16 @@ def create_link_to_journaled_stray(cluster):
     return expected
 
 
-@pytest.mark.parametrize("lost_objects", LOST_OBJECT_PATTERNS)
-def test_promoted_link_keeps_its_name_and_mode(cluster, lost_objects):
+@pytest.mark.parametrize("lost_state", LOST_STATE_PATTERNS)
+@pytest.mark.parametrize("last_write", PUBLISHER_KILLS)
+def test_promoted_link_keeps_its_name_and_mode(cluster, monkeypatch, last_write, lost_state):
     """The parameter `none` is the control."""
     expected = create_link_to_journaled_stray(cluster)
     cluster.run_nsrebuild("plan")
     assert "link-promoted" in {record["code"] for record in cluster.read_audit_log()}
-    kill_publisher_after_first_pass(cluster)
-    for entry in list(cluster.open_pool(STATE_POOL, rados.LIBRADOS_ALL_NSPACES).list_objects()):
-        if re.fullmatch(LOST_OBJECT_PATTERNS[lost_objects], entry.key):
-            cluster.open_pool(STATE_POOL, entry.nspace).remove_object(entry.key)
+    monkeypatch.setattr(faults, "WORKER_OPTIONS", ("--threads", 1))  # Each pass then has one commit.
+    PUBLISHER_KILLS[last_write](cluster)
+    delete_job_state(cluster, lost_state)
 
     cluster.recover_filesystem("--restart")
     findings = [(record["code"], record.get("path")) for record in cluster.read_audit_log()]

@@ -95,6 +95,15 @@ def test_snapshot_entry_of_a_private_file_is_restricted(start_cluster, options):
     assert cluster.snapshot_tree("/project/.snap/nightly")["/project/.snap/nightly/table"].mode == 0o600
 
 
+def test_that_entry_is_restricted_without_the_replaced_plan(start_cluster):
+    cluster = interrupt_move_to_private_directory(start_cluster)
+    delete_runs(cluster, cluster.query_nsrebuild("status")["rados_namespace"])
+
+    cluster.recover_filesystem("--restart")
+
+    assert cluster.snapshot_tree("/project/.snap/nightly")["/project/.snap/nightly/table"].mode == 0o600
+
+
 def plan_link_promotion(start_cluster):
     """A snapshot keeps the unlinked primary as a stray. Returns the cluster and the inode of /shared."""
     cluster = start_cluster(device_access=True)

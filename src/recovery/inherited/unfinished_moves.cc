@@ -99,6 +99,14 @@ bool has_unchanged_journaled_names(engine::Table& table, EarlierPlan& plan, Inod
          });
 }
 
+// Whether the backtrace of `inode` has the version and position of `record`.
+bool has_planned_backtrace(engine::Table& table, const InheritedDentry& record, InodeNumber inode) {
+  return std::ranges::any_of(read_inode_evidence(table, inode).backtraces, [&](const auto& backtrace) {
+    return backtrace.version == record.version && backtrace.parent == record.parent &&
+           backtrace.name == record.name;
+  });
+}
+
 // Returns the dirfrags of the parent that `plan` gives `directory`, or none if that is unknown.
 std::vector<cephfs::DirfragId> list_parent_dirfrags(EarlierPlan& plan, InodeNumber directory) {
   InodeNumber parent = 0;
@@ -324,6 +332,9 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
                              .proves_existence = is_lost || (move.source && move.lacks_backtrace),
                              .encoded_dentry = move.planned_dentry,
                              .job_number = task.job_number};
+      // The backtrace outranks the journal's copy, from which the job has decided, and needs its dentry.
+      if (dentry.is_primary() && !task.has_mds_run && has_planned_backtrace(*table, record, inode))
+        record.source_version = record.version;
       record.has_lost_ownership =
           dentry.is_primary() &&
           (is_revoked(inode, record) || (may_be_outdated(inode, move) && !is_confirmed(inode, record)));
