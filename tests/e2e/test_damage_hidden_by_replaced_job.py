@@ -133,7 +133,7 @@ def test_damaged_pg_of_a_job_without_stored_ranges_is_inherited(start_cluster):
 
 @resumed_and_replaced
 def test_doubt_about_one_file_does_not_mark_its_pg_as_damaged(start_cluster, options):
-    """After a journal loss, an absent object 0 may never have been written, so it proves no damage to its PG."""
+    """After a journal loss, an absent object 0 may be unwritten, so it proves no damage to its PG."""
     cluster = start_cluster(pgs=1, device_access=True)
     with cluster.mount_client() as client:
         for directory in ("/scratch", "/project"):
