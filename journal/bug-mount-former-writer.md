@@ -7,7 +7,7 @@
 **Fix.** A mount requests the write lease only with an answer: its own `--ambiguous-clients`, or the job's. It queries the monitors' sessions, blocklists those that the answer
 or their key condemns, and records them in the job. It restores missing blocklist entries every second. Its own answer is not stored, so the reopening still asks.
 
-**What remains.** A client that an operator takes off the blocklist can write for up to a second. After a wrong `ignore`, the successor names the overwritten object, but has no finding for the file.
+**What remains.** A client that an operator takes off the blocklist can write for up to a second. After a wrong `ignore`, the successor [reports the file](bug-overwritten-mount-write.md).
 
 **A mistake on the way.** A session that has yet to authenticate has global id 0 and no label, so two mounts refused to start in one run of the tests, taking a
 connection that was just being opened for a new client. Such sessions are now omitted everywhere.

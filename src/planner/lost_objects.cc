@@ -29,6 +29,15 @@ std::vector<uint64_t> read_lost_indexes(engine::GroupReader<LostObject>& reader,
   return indexes;
 }
 
+void report_overwritten_object(std::span<const LostObject> lost_objects, rules::Resolution& resolution) {
+  const auto found = absl::c_find_if(lost_objects, std::mem_fn(&LostObject::is_overwritten));
+  if (found == lost_objects.end() || resolution.is_unlinked_everywhere) return;
+  resolution.findings.push_back(
+      {audit::Finding::kDataUncertain,
+       fmt::format("another program wrote object {} during an earlier job, whose mount had changed the file",
+                   found->object.index)});
+}
+
 void report_lost_file_end(std::span<const LostObject> lost_objects, const evidence::InodeEvidence& evidence,
                           const evidence::Settings& settings, rules::Resolution& resolution) {
   if (resolution.file_type != DT_REG || resolution.presence == rules::Presence::kAbsent ||
@@ -40,9 +49,9 @@ void report_lost_file_end(std::span<const LostObject> lost_objects, const eviden
   const uint64_t size = resolution.file.size;
   const uint64_t object_count = size > 0 ? cephfs::get_object_count(layout, size) : 0;
   std::optional<uint64_t> last_index;
-  for (const auto& [object, may_be_whiteout] : lost_objects) {
+  for (const auto& [object, may_be_whiteout, is_overwritten] : lost_objects) {
     // Without attributes, the remaining objects give the layout.
-    if (!may_be_whiteout && object.index >= object_count &&
+    if (!may_be_whiteout && !is_overwritten && object.index >= object_count &&
         (!resolution.summary || rules::is_in_layout(object, layout)))
       last_index = std::max(last_index.value_or(0), object.index);
   }

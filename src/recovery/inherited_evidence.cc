@@ -12,6 +12,7 @@
 #include "recovery/inherited/lost_attributes.h"
 #include "recovery/inherited/lost_objects.h"
 #include "recovery/inherited/mount_changes.h"
+#include "recovery/inherited/overwritten_files.h"
 #include "recovery/inherited/published_directories.h"
 #include "recovery/inherited/purged_files.h"
 #include "recovery/inherited/snapshot_repairs.h"
@@ -33,6 +34,7 @@ constexpr char kEntriesStage[] = "scan_uncertain_entries";
 constexpr char kAttributesStage[] = "scan_lost_attributes";
 constexpr char kRangesStage[] = "scan_damaged_ranges";
 constexpr char kPublishedStage[] = "scan_published_directories";
+constexpr char kOverwrittenStage[] = "scan_overwritten_files";
 // The parameter of its task is the number of the earlier job, or 0.
 constexpr char kWritersStage[] = "copy_writer_datasets";
 constexpr char kLostObjectsStage[] = "scan_lost_objects";
@@ -143,6 +145,7 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
   register_snapshot_repair_tasks(registry, job);
   register_mount_search_task(registry);
   registry[kOrphansStage] = scan_mount_orphans;
+  registry[kOverwrittenStage] = scan_overwritten_files;
   registry[kNamesStage] = scan_mount_names;
 }
 
@@ -172,6 +175,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec ranges{.name = kRangesStage};
   engine::StageSpec published{.name = kPublishedStage,
                               .side_inputs = {evidence::kEvidenceDataset, evidence::kSystemEvidenceDataset}};
+  engine::StageSpec overwritten{.name = kOverwrittenStage, .side_inputs = {evidence::kEvidenceDataset}};
   std::vector<job::RecoveryJob> unserved_jobs;
   std::set<uint64_t> directory_keys;
   std::map<uint64_t, std::vector<job::CommitBand>> successors;
@@ -192,6 +196,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
       add_uncertain_entry_tasks(predecessor, entries.tasks);
       add_damaged_range_tasks(predecessor, ranges.tasks);
       add_published_directory_tasks(predecessor, published.tasks);
+      add_overwritten_file_tasks(predecessor, overwritten.tasks);
       unserved_jobs.push_back(predecessor);
     }
     add_lost_attribute_tasks(predecessor, attributes.tasks);
@@ -201,8 +206,8 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec names{.name = kNamesStage,
                           .side_inputs = {std::string(evidence::kEvidenceDataset)},
                           .tasks = make_name_tasks(directory_keys)};
-  for (engine::StageSpec* stage :
-       {&names, &orphans, &owners, &moves, &purges, &entries, &attributes, &ranges, &published}) {
+  for (engine::StageSpec* stage : {&names, &orphans, &owners, &moves, &purges, &entries, &attributes, &ranges,
+                                   &published, &overwritten}) {
     stage->function = stage->name;
     stage->progress_label = "scan";
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);

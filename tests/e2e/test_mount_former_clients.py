@@ -169,6 +169,9 @@ def test_overwrite_of_the_mounts_write_has_a_finding(cluster):
     cluster.run_nsrebuild("plan")
     with Mount(cluster, "--read-write") as mount, (mount / "file").open("r+b", buffering=0) as file:
         file.write(b"fresh")
+        (mount / "intact").write_bytes(b"fresh")
     cluster.open_pool(cluster.data_pool).write(object_name, b"stale")
     assert object_name in cluster.recover_filesystem().stderr
-    assert "/file" in [record.get("path") for record in cluster.read_audit_log()], "no finding names the file"
+    assert [record["path"] for record in cluster.read_audit_log() if record["code"] == "data-uncertain"] == [
+        "/file"
+    ]

@@ -289,8 +289,10 @@ class InodeResolver {
           return link_finder_.is_removed_by_journal(link) || link_finder_.is_deleted_directory(link.parent);
         },
         resolution);
-    if (const auto lost = lost_objects_.extract(evidence.inode))
+    if (const auto lost = lost_objects_.extract(evidence.inode)) {
+      report_overwritten_object(lost.mapped(), resolution);
       report_lost_file_end(lost.mapped(), evidence, settings_, resolution);
+    }
     journal_traces_.record_resolution(resolution);
     if (cephfs::is_regular_inode(evidence.inode))
       record_inode_in_use(evidence.inode, rules::is_allocated(evidence, resolution, settings_));
