@@ -17,8 +17,7 @@ The message names the steps: reset that journal, import the right export if ther
 | The root's btime alone | `cephfs-data-scan init` and an earlier recovery recreate the root |
 | The pools alone | A journal may have only the files of a pool that was removed since |
 
-**Limit.** A journal with no file, no layout and no root inode has no pool, and is not recognized. Nor is that of a filesystem with the same data pool,
-or one none of whose inodes has a stored copy here: `test_foreign_journal_with_lost_dirfrags.py`, by a tester, is an expected failure.
+**Limit.** The journal of a filesystem with the same data pool is not recognized. [A later fix](bug-foreign-journal-without-copies.md) covers those without a layout or a stored copy.
 
 **Cost.** Two comparisons for each journaled inode.
 

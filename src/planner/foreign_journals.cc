@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "planner/stages.h"
+#include "rules/files/file_data.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -12,6 +13,15 @@ using Sign = ForeignJournalCheck::Sign;
 
 std::string get_sign_maximum(cephfs::Rank rank, Sign sign, int64_t pool) {
   return fmt::format("journal_origin/{}/{}/{}", rank, static_cast<int>(sign), pool);
+}
+
+// The event of a rename or a creation asks for a backtrace, and stays in the journal until it is stored.
+bool has_unjournaled_rename(const evidence::InodeEvidence& evidence, const evidence::StoredPrimary& stored) {
+  const evidence::JournalPrimary& journaled = *evidence.journal_primary;
+  return !evidence.has_pending_backtrace && evidence.peer_renames.empty() &&
+         evidence.stored_primaries.size() == 1 && stored.summary.birth_seconds != 0 &&
+         journaled.summary.version > stored.summary.version &&
+         (journaled.parent != stored.address.parent || journaled.name != stored.address.name);
 }
 
 }  // namespace
@@ -26,10 +36,17 @@ void ForeignJournalCheck::check_inode(const evidence::InodeEvidence& evidence) {
     report_sign(rank, absl::c_linear_search(settings_.data_pools, journaled.layout.pool) ? Sign::kOwnPool
                                                                                          : Sign::kOtherPool);
   }
+  // A file's layout cannot change once it has data.
+  if (journaled.file_type == DT_REG && !absl::c_linear_search(settings_.data_pools, journaled.layout.pool) &&
+      rules::has_file_data(evidence))
+    report_sign(rank, Sign::kOtherInode);
   for (const evidence::StoredPrimary& stored : evidence.stored_primaries) {
-    if (stored.summary.birth_seconds != journaled.birth_seconds ||
-        stored.summary.birth_nanoseconds != journaled.birth_nanoseconds)
-      report_sign(rank, Sign::kOtherBirthTime);
+    if (stored.summary.birth_seconds == journaled.birth_seconds &&
+        stored.summary.birth_nanoseconds == journaled.birth_nanoseconds)
+      continue;
+    report_sign(rank, Sign::kOtherInode);
+    if (settings_.incomplete_journal_ranks.empty() && has_unjournaled_rename(evidence, stored))
+      report_sign(rank, Sign::kUnrelatedInode);
   }
 }
 
@@ -51,16 +68,14 @@ void require_no_foreign_journal(const engine::StageResult& resolved, const evide
       const auto owner = pool_owners.find(pool);
       (owner == pool_owners.end() || owner->second.may_be_former_name ? has_own_pool : has_other_pool) = true;
     }
-    if (has_own_pool || !has_other_pool || !has_sign(Sign::kOtherBirthTime)) continue;
-    throw Error(
-        fmt::format(
-            "the journal of rank {0} is that of another filesystem: its inodes use no data pool of '{1}', "
-            "and "
-            "have other birth times than the stored ones. Run `cephfs-journal-tool --rank={1}:{0} journal "
-            "reset`, import the export of this rank if you have it, and run `nsrebuild recover --fs {1} "
-            "--restart`",
-            rank, settings.filesystem_name),
-        ExitCode::kRefused);
+    if (has_own_pool || !(has_other_pool ? has_sign(Sign::kOtherInode) : has_sign(Sign::kUnrelatedInode)))
+      continue;
+    throw Error(fmt::format("the journal of rank {0} is that of another filesystem: its inodes use no data "
+                            "pool of '{1}', and differ from the stored ones with their numbers. Run "
+                            "`cephfs-journal-tool --rank={1}:{0} journal reset`, import the export of this "
+                            "rank if you have it, and run `nsrebuild recover --fs {1} --restart`",
+                            rank, settings.filesystem_name),
+                ExitCode::kRefused);
   }
 }
 
