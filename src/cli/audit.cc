@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -52,7 +53,12 @@ std::string format_record_text(const rules::AuditRecord& record) {
 void run_audit(const CommonOptions& options, const AuditOptions& audit_options, bool prints_text) {
   report::AuditFilter filter = make_filter(audit_options);
   const CommittedPlan plan(options);
-  if (audit_options.path) filter.path = resolve_path_argument(plan, *audit_options.path);
+  if (audit_options.path) {
+    filter.path = resolve_path_argument(plan, *audit_options.path);
+    filter.path_inode = find_repaired_inode(plan, *filter.path).value_or(0);
+    filter.parent_inode =
+        find_repaired_inode(plan, std::filesystem::path(*filter.path).parent_path()).value_or(0);
+  }
   const bool is_export = filter.is_empty() && !prints_text && isatty(STDOUT_FILENO) == 0;
   // The shell may just have truncated the file of an earlier export.
   if (is_export) set_audit_exported(plan.job, false);

@@ -24,12 +24,6 @@ using Json = nlohmann::ordered_json;
 using report::format_inode;
 using rules::AuditRecord;
 
-std::optional<cephfs::InodeNumber> find_repaired_inode(const CommittedPlan& plan, const std::string& path) {
-  return report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
-                                 plan.job.get_parameters().settings.metadata_pool, path,
-                                 report::TreeVersion::kRepaired);
-}
-
 // A path names the inode that has it after the repair, and the one that had it before.
 std::vector<cephfs::InodeNumber> find_head_inodes(const CommittedPlan& plan, const std::string& path) {
   std::vector<cephfs::InodeNumber> inodes;
@@ -104,6 +98,19 @@ std::vector<cephfs::InodeNumber> find_moved_inodes(const CommittedPlan& plan, co
   return inodes;
 }
 
+// The inodes that had `path` between two renames.
+std::vector<cephfs::InodeNumber> find_claiming_inodes(const CommittedPlan& plan, const std::string& path) {
+  const cephfs::InodeNumber parent =
+      find_repaired_inode(plan, std::filesystem::path(path).parent_path()).value_or(0);
+  std::vector<cephfs::InodeNumber> inodes;
+  if (parent == 0) return inodes;
+  for_each_effective_record(plan, {}, [&](const AuditRecord& record) {
+    if (report::has_claim_at(record, parent, path) && !absl::c_linear_search(inodes, record.inode))
+      inodes.push_back(record.inode);
+  });
+  return inodes;
+}
+
 // Returns what the findings of the directories above `path` mean for it, the topmost directory first.
 std::vector<std::string> describe_ancestors(const CommittedPlan& plan, const std::filesystem::path& path,
                                             bool exists) {
@@ -137,8 +144,8 @@ std::string describe_uncertain_subtree(const AuditRecord& subtree) {
 
 std::vector<cephfs::InodeNumber> find_path_inodes(const CommittedPlan& plan, const std::string& path,
                                                   const report::UncertainSubtrees& subtrees) {
-  for (const auto find_inodes :
-       {find_head_inodes, find_snapshot_inodes, find_former_inodes, find_moved_inodes}) {
+  for (const auto find_inodes : {find_head_inodes, find_snapshot_inodes, find_former_inodes,
+                                 find_moved_inodes, find_claiming_inodes}) {
     if (std::vector<cephfs::InodeNumber> inodes = find_inodes(plan, path); !inodes.empty()) return inodes;
   }
   const AuditRecord* subtree = subtrees.find_covering_subtree(path);

@@ -42,6 +42,12 @@ std::string normalize_path_argument(const std::string& path) {
   return normal;
 }
 
+std::optional<cephfs::InodeNumber> find_repaired_inode(const CommittedPlan& plan, const std::string& path) {
+  return report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
+                                 plan.job.get_parameters().settings.metadata_pool, path,
+                                 report::TreeVersion::kRepaired);
+}
+
 bool is_known_path(const CommittedPlan& plan, const std::string& path) {
   for (const report::TreeVersion version : {report::TreeVersion::kRepaired, report::TreeVersion::kDamaged}) {
     if (report::find_path_inode(*plan.datasets, plan.job.get_backend().store,

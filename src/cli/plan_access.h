@@ -24,6 +24,9 @@ cephfs::InodeNumber parse_inode_argument(const std::string& text);
 // Returns an absolute path without `.`, `..` or a trailing slash. A relative one starts at the root.
 std::string normalize_path_argument(const std::string& path);
 
+// Returns the inode at the normalized `path` in the repaired tree.
+std::optional<cephfs::InodeNumber> find_repaired_inode(const CommittedPlan& plan, const std::string& path);
+
 // Whether the damaged tree, the repaired tree or a finding has the normalized `path`.
 bool is_known_path(const CommittedPlan& plan, const std::string& path);
 // Normalizes `text`, which has either the path's bytes or the escaped form that the commands print.

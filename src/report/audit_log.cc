@@ -23,6 +23,13 @@ bool is_within_any(std::string_view path, const Subtrees& roots) {
   return roots.contains("/");
 }
 
+bool has_claim_at(const rules::AuditRecord& record, cephfs::InodeNumber parent, std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return parent != 0 && std::ranges::any_of(record.claims, [&](const evidence::Claim& claim) {
+           return claim.parent == parent && claim.name == name;
+         });
+}
+
 bool is_lost_found_path(std::string_view path) {
   return path.starts_with("/lost+found/") || path.starts_with("/lost+found.");
 }
@@ -73,6 +80,9 @@ void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filte
     // Every record, also one without a path, is within the root.
     if (!filter.path || *filter.path == "/" || is_within_any(record.path, roots) ||
         is_within_any(record.previous_path, roots) ||
+        has_claim_at(record, filter.parent_inode, *filter.path) ||
+        (filter.path_inode != 0 &&
+         std::ranges::count(record.claims, filter.path_inode, &evidence::Claim::parent) > 0) ||
         std::ranges::any_of(record.link_paths,
                             [&](const auto& link) { return is_within_any(link.path, roots); }))
       consume(record);

@@ -17,6 +17,9 @@ struct AuditFilter {
   std::optional<cephfs::InodeNumber> inode;
   // The inode is or was at or below this absolute path, also through a directory that the plan moves.
   std::optional<std::string> path;
+  // The inodes at `path` and at its parent, or 0. With these, a record also matches by one of its claims.
+  cephfs::InodeNumber path_inode = 0;
+  cephfs::InodeNumber parent_inode = 0;
 
   bool is_empty() const { return findings.empty() && !inode && !path; }
 };
@@ -27,6 +30,8 @@ using RecordSource = std::function<void(const std::set<audit::Finding>&, const R
 using Subtrees = std::set<std::string, std::less<>>;
 
 bool is_within_any(std::string_view path, const Subtrees& roots);
+// Whether some source has had the inode of `record` in `parent`, under the last component of `path`.
+bool has_claim_at(const rules::AuditRecord& record, cephfs::InodeNumber parent, std::string_view path);
 bool is_lost_found_path(std::string_view path);
 
 enum class Departures : uint8_t { kAll, kOnlyToLostFound };

@@ -208,6 +208,8 @@ def test_audit_finds_a_file_by_its_middle_name(cluster):
     assert (
         "/third" in cluster.run_nsrebuild("audit", "--path", "/second").stdout
     ), "the middle name is not found"
+    assert "/third" in cluster.run_nsrebuild("explain", "/second").stdout
+    assert "/third" not in cluster.run_nsrebuild("audit", "--path", "/fourth").stdout
 
 
 def test_hole_that_trimming_leaves_between_two_jobs_is_not_reported(cluster):
