@@ -10,8 +10,9 @@ where no `chmod` can open it again.
 **Fix.** The MDS leaves a snapshot dentry at the name that a directory leaves, so the snapshots of that dentry precede the move. They get an old_inode with the former mode before the head changes.
 A later snapshot, and any for which no such dentry survives, stays restricted.
 
-**Not done.** A file with hard links also has a remote snapshot dentry, and stays restricted there. Its old_inode would need the size that it had in each snapshot.
+**A file with hard links** also leaves a remote snapshot dentry, and now gets the same old_inode. We first thought that it would need each snapshot's size. But the plan already gives an old_inode to each snapshot whose data differs from the head's,
+and those copy their mode from this one. The test appends to the file after its move.
 
-**Cost.** One old_inode for such a directory.
+**Cost.** One old_inode for such an inode.
 
 **Test.** `test_possibly_deleted_in_snapshot.py`, with a snapshot from after the move, which stays closed.

@@ -130,13 +130,13 @@ std::optional<DentrySource> find_former_dentry(const EntryLocation& location, co
   return is_losing_primary || !placement.lost_reason ? std::optional(copy.source) : std::nullopt;
 }
 
-// A snapshot dentry at the name of `head` shows that the directory left it after that snapshot. This gives
+// A remote snapshot dentry at the name of `head` shows that the inode left it after that snapshot. This gives
 // those snapshots an old_inode in `source`, before the head's mode changes.
 void preserve_earlier_snapshots(const Resolution& resolution, InodeNumber parent, PutPrimary& head,
                                 cephfs::Dentry& source) {
   evidence::SnapRange range{cephfs::kHeadSnapId, 0};
   for (const evidence::SnapshotReference& reference : resolution.snapshots.references) {
-    if (reference.parent == parent && reference.name == head.name)
+    if (reference.remote_type != 0 && reference.parent == parent && reference.name == head.name)
       range = {std::min(range.first, reference.range.first), std::max(range.last, reference.range.last)};
   }
   evidence::repair_snapshot_fields(source.store);
@@ -260,7 +260,7 @@ void apply_restriction(const Resolution& resolution, std::span<const LinkDecisio
   cephfs::Dentry dentry = read_dentry(head->source);
   const uint32_t mode = dentry.store.inode.mode;
   if (mode == clear_group_and_other_bits(mode)) return;
-  if (resolution.is_directory()) preserve_earlier_snapshots(resolution, placement.parent, *head, dentry);
+  preserve_earlier_snapshots(resolution, placement.parent, *head, dentry);
   dentry.store.inode.mode = clear_group_and_other_bits(mode);
   head->source = {.encoded_dentry = cephfs::encode_dentry(dentry)};
   for (FindingNote& note : placement.link.findings.notes) {

@@ -48,7 +48,7 @@ std::optional<SetAttributes> restrict_moved_mode(const Resolution& resolution,
                                                  DentryReader read_dentry, Placement& placement);
 
 // Applies a decision of make_restriction to `placement`, and to the snapshots that read the head's
-// attributes. A directory keeps its mode in those that precede its move.
+// attributes. It keeps its mode in those that a remote dentry dates before its move.
 void apply_restriction(const Resolution& resolution, std::span<const LinkDecision> decisions,
                        DentryReader read_dentry, Placement& placement);
 

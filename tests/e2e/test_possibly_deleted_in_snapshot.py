@@ -87,6 +87,7 @@ def test_earlier_snapshot_keeps_the_mode_of_a_hard_linked_file(start_cluster):
     offset = len(read_object(cluster.open_pool(cluster.metadata_pool), name))
     with cluster.mount_client() as client:
         client.rename("/site/public/table", "/site/archive/table")
+        client.write_file("/site/archive/table", b"private appendix")
         client.chmod("/site/public/other", 0o640)
     cluster.run_mds_command(0, "flush_path", path="/site/public/other")
     cluster.crash_mds_daemons()
@@ -98,3 +99,5 @@ def test_earlier_snapshot_keeps_the_mode_of_a_hard_linked_file(start_cluster):
     with cluster.mount_client() as client:
         mode = stat.S_IMODE(client.lstat("/site/.snap/nightly/public/table").st_mode)
     assert oct(mode) == "0o644", "the hard-linked file is restricted in the earlier snapshot"
+    assert cluster.snapshot_tree("/site/.snap/nightly")["/site/.snap/nightly/link"].content == b"changed"
+    assert cluster.snapshot_tree()["/site/public/table"].mode == 0o600
