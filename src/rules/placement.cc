@@ -80,6 +80,8 @@ class InodePlacer {
       add_backtrace_findings();
       plan_primary_link(propagates_statistics && resolution_.has_pending_statistics);
       plan_remote_links();
+    } else {
+      report_unrecorded_removal();
     }
     plan_removals();
     return std::move(placement_);
@@ -370,6 +372,17 @@ class InodePlacer {
                          : resolution_.is_unlinked_everywhere && resolution_.location &&
                                resolution_.location->source == Source::kJournal;
     return is_journaled ? Finding::kDentryRemoved : Finding::kLinkRemoved;
+  }
+
+  // The absent objects of a nonempty file show its purge. Any other inode may only have been renamed.
+  void report_unrecorded_removal() {
+    if (!is_superseded() || primary_decision_->note.finding != Finding::kLinkRemoved ||
+        resolution_.presence != Presence::kJournalOnly ||
+        (resolution_.file_type == DT_REG && resolution_.file.size > 0))
+      return;
+    placement_.link_findings
+        .emplace_back(make_group(primary_decision_->parent, primary_decision_->name, nullptr))
+        .notes = {primary_decision_->note};
   }
 
   void plan_removals() {

@@ -145,6 +145,9 @@ std::vector<std::pair<InodeNumber, LinkDecision>> resolve_name_conflict(NameConf
       decision.reason = Finding::kUnlinked;
       decision.rule = evidence::Rule::kHighestVersion;
       if (is_cancelled) decision.winner = is_replaced ? conflict.replacement : conflict.null_dentry;
+      if (!is_cancelled && conflict.has_incomplete_journal && !candidate.is_remote)
+        decision.note = {Finding::kLinkRemoved,
+                         "it has no object, and was deleted or renamed in a lost journal"};
     } else if (conflict.is_parent_closed) {
       decision.reason = Finding::kParentNotDirectory;
     } else {
