@@ -41,8 +41,8 @@ that have no object and lie below a deleted directory now count as replay.
 ## Tried, and not done
 
 - Looking up each former name's removal in the directory's evidence, as 0.4.0 did for duplicates, costs a read per rename in flight.
-- Treating an older copy of the journal as incomplete would give it a redo list. But a replaced job's writes also make dirfrags newer than the journal, and the planner cannot
-  tell the two apart. So it changes only the verdict. A copy with no change of its own is not noticed.
+- Treating an older copy of the journal as incomplete would give it a redo list. But a replaced job's writes also make dirfrags newer than the journal, and the planner could not
+  tell the two apart. [The last writer](bug-verdict-of-older-journal.md) later told them apart.
 - A lost key of a snapshot dentry leaves a clone that no dentry covers. So does a file that was moved below the snapshot's directory later, and then deleted, since the purge
   uses the new realm's snapshots. No fnode counts snapshot dentries. Reporting every such clone would deny the verdict to ordinary filesystems, so this stays a known issue.
 

@@ -29,7 +29,11 @@ a synced append. An object with a `scrub_tag` now counts as scrubbed.
 **Cost.** One more read of object 0 for each closed file that has grown within it. An ordinary append that a deep scrub has followed makes its file root's; the finding has the
 former owner and mode. If an MDS's backtrace write is delayed past a client's whole open and append, the append is `data-unreferenced`; this was not seen.
 
-**Undecidable.** If the file's own journal is lost and a client wrote object 0 last, or its backtrace is newer than its dentry, foreign bytes look like an append.
+**A remainder,** found by the [widened workload](wide-workload.md), seed 461020. A client had written object 0 last, the record had that write, and the file's own journal was lost. The file grew into the earlier
+file's bytes, for its owner. No object was written after the recorded ctime, which shows that nothing was appended, unless by a client with a slow clock. So it grows and becomes root's. The comparison is in nanoseconds,
+since an ordinary append often follows within the same second. It costs one read of the dentry for each file that has grown within that second.
+
+**Undecidable.** If the lost journal has a later write or rename of the file, foreign bytes look like an append.
 
 ## A directory became a file with another user's data
 
@@ -41,6 +45,9 @@ former owner and mode. If an MDS's backtrace write is delayed past a client's wh
 
 **Rejected.** Splitting the two, as for two dentries: the directory would get a new number for the sake of a file that Ceph had discarded.
 
-**Cost.** None. If the directory's own dirfrag is lost too, the data still decides, and the children go to lost+found.
+**Cost.** None.
 
-**Tests.** `test_leftover_objects.py`, and the first six cases of `JournalAuthorityTest`.
+**A remainder,** found by seeds 461014 and 461020. If the directory's own dirfrag was lost too, the data still decided. Now data without a backtrace yields to any evidence of a directory. A corrupt ancestor number that
+names a nameless file would make its data `data-unreferenced`; that needs two faults at one number.
+
+**Tests.** `test_leftover_objects.py`, the first eight cases of `JournalAuthorityTest`, and `DirectoryThatOnlyBacktracesNameOutweighsNamelessData`.

@@ -17,4 +17,4 @@ Both times are copies of fnodes' fields, so no clocks are compared.
 
 **Test.** `test_verdict_of_older_journal.py`.
 
-**Still open.** One mtime in the future fixes the rctime of every ancestor, which hides the later work: `test_older_journal_with_future_mtime.py`, by a tester, is an expected failure.
+One mtime in the future hid the later work, until [a later fix](bug-verdict-of-older-journal.md).

@@ -58,14 +58,19 @@ std::string format_no_damage(const plan::PlanSummary& summary) {
 std::string format_causes(const plan::PlanSummary& summary) {
   const FindingCounts counts = count_damage_findings(summary);
   std::vector<std::string> causes;
-  if (const size_t count = summary.assessment->journals.size(); count > 0) {
+  std::vector<uint32_t> incomplete_ranks;
+  for (const evidence::JournalReport& journal : summary.journals) {
+    if (!journal.is_purge_queue && (journal.is_header_lost || !journal.lost_ranges.empty()))
+      incomplete_ranks.push_back(journal.rank);
+  }
+  if (const size_t count = incomplete_ranks.size(); count > 0) {
     const size_t total_count = count_journals(summary);
     causes.push_back(total_count == 1 ? "the journal is incomplete"
                                       : fmt::format("{} of {} journals {} incomplete", count, total_count,
                                                     count == 1 ? "is" : "are"));
   }
   for (const uint32_t rank : summary.unreplayable_ranks.value_or(std::vector<uint32_t>{})) {
-    if (std::ranges::count(summary.assessment->journals, rank, &plan::DamagedJournal::rank) == 0)
+    if (std::ranges::count(incomplete_ranks, rank) == 0)
       causes.push_back(fmt::format("the journal of rank {} is outdated or cannot be replayed", rank));
   }
   for (const Cause& cause : kCauses) {

@@ -137,6 +137,7 @@ struct RecordCollector {
     evidence.is_parent = true;
     evidence.journal_fnode_version = std::max(evidence.journal_fnode_version, record.fnode_version);
     evidence.is_complete_in_journal |= record.is_complete;
+    if (record.rank) evidence.whole_copy_ranks.push_back(*record.rank);
   }
   void operator()(DataObject& record) const { evidence.data_objects.push_back(std::move(record)); }
   void operator()(FragmentSummary& record) const {
@@ -202,11 +203,12 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   write_ceiling.reset();
   has_complete_journal.reset();
   has_ignored_claims = false;
-  has_pending_backtrace = is_created_in_journal = false;
+  has_pending_backtrace = is_created_in_journal = has_journaled_access_change = false;
   peer_renames.clear();
   stored_remotes.clear();
   journal_remotes.clear();
   clean_remotes.clear();
+  removed_link_count = 0;
   backtraces.clear();
   claims.clear();
   data_objects.clear();
@@ -228,6 +230,7 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   has_abandoned_deletion = false;
   snapshot_inode_versions.clear();
   is_complete_in_journal = false;
+  whole_copy_ranks.clear();
   inherited_dentries.clear();
   has_cancelled_purge = is_unlinked_by_mount = has_unfinished_move = false;
   former_ownership.reset();

@@ -78,6 +78,8 @@ struct InodeEvidence {
   std::vector<StoredRemote> stored_remotes;
   std::vector<JournalRemote> journal_remotes;  // The dirty ones.
   std::vector<JournalRemote> clean_remotes;
+  // The hard links whose names a journal has removed since. Set only if it can decide about clean_remotes.
+  int64_t removed_link_count = 0;
   std::vector<OwnBacktrace> backtraces;
   std::vector<Claim> claims;  // The strongest for each parent, name and source.
   std::vector<DataObject> data_objects;
@@ -90,6 +92,7 @@ struct InodeEvidence {
   std::vector<DataObject> whiteouts;             // Those of index 0, and the others that were read.
   std::optional<SnapIds> purge_context;
   bool is_complete_in_journal = false;              // See ParentReference::is_complete.
+  std::vector<uint32_t> whole_copy_ranks;           // The ranks of those journals.
   std::vector<InheritedDentry> inherited_dentries;  // Until adopt_inherited_dentries sets the next four.
   bool has_cancelled_purge = false;  // Each hard link is stale, because the mount creates none.
   bool is_unlinked_by_mount = false;

@@ -127,9 +127,11 @@ struct AncestorClaim {
 // Key: the parent. A journal's dirlump, the destination of a PeerRename, or the parent in the last entry of a
 // backtrace.
 struct ParentReference {
-  uint64_t fnode_version = 0;  // Of a dirlump, otherwise 0.
-  bool is_complete = false;    // The journal has the whole directory: see scan/unstored_directories.h.
-  NSREBUILD_FIELDS(fnode_version, is_complete)
+  uint64_t fnode_version = 0;    // Of a dirlump, otherwise 0.
+  bool is_complete = false;      // The journal has the whole directory: see scan/unstored_directories.h.
+  std::optional<uint32_t> rank;  // Of that journal.
+  static constexpr size_t kRequiredFieldCount = 2;
+  NSREBUILD_FIELDS(fnode_version, is_complete, rank)
 };
 
 struct ObjectStat {
@@ -190,9 +192,12 @@ struct FragmentSummary {
   bool has_encrypted_files = false;
   bool has_several_users = false;  // Its primary head dentries have more than one owner other than root.
   NameFilter names;                // Of all well-formed keys.
+  // The planner sets it if the journals have each entry that the fnode counts and the dirfrag lacks.
+  bool is_completed_by_journals = false;
   static constexpr size_t kRequiredFieldCount = 10;
   NSREBUILD_FIELDS(frag, fnode, key_count, usage, max_entry_version, newest_snap_id, misplaced_hashes,
-                   common_owner, has_alternate_names, has_encrypted_files, has_several_users, names)
+                   common_owner, has_alternate_names, has_encrypted_files, has_several_users, names,
+                   is_completed_by_journals)
 };
 
 FragmentSummary::Fnode summarize_fnode(const cephfs::Fnode& fnode);

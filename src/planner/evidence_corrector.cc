@@ -1,15 +1,18 @@
 #include "planner/evidence_corrector.h"
 
 #include <functional>
+#include <map>
 
 #include "evidence/plausibility.h"
 #include "planner/claim_origins.h"
 #include "planner/renumbering.h"
 #include "rules/attributes.h"
+#include "rules/fragments.h"
 #include "rules/location/backtrace_checks.h"
 #include "rules/location/inherited_dentries.h"
 #include "rules/location/reused_numbers.h"
 #include "rules/snapshots/snapshot_resolution.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::planner {
 
@@ -34,6 +37,8 @@ void EvidenceCorrector::correct_evidence(InodeEvidence& evidence) {
       evidence, settings_,
       std::bind_front(&EvidenceCorrector::is_trusted_ancestor_claim, this, evidence.inode));
   mark_implausible_backtraces(evidence);
+  mark_completed_dirfrags(evidence);
+  count_removed_links(evidence);
   if (const std::optional<rules::DentrySource> source = rules::find_old_inode_source(evidence, settings_))
     rules::adopt_old_inodes(read_source(evidence, *source), evidence);
 }
@@ -115,6 +120,54 @@ void EvidenceCorrector::mark_implausible_backtraces(InodeEvidence& evidence) con
     backtrace.is_corrupt |=
         rules::has_implausible_ancestor_version(decode_links(object, evidence.inode), read_own_version);
   }
+}
+
+// An MDS can store an fnode that counts entries which it has only journaled: see committed_versions.h.
+void EvidenceCorrector::mark_completed_dirfrags(InodeEvidence& evidence) const {
+  if (!settings_.incomplete_journal_ranks.empty() || evidence.journal_fnodes.empty()) return;
+  const evidence::InodeSummary* summary = rules::choose_attributes(evidence).summary;
+  if (summary == nullptr || !summary->directory) return;
+  std::optional<absl::flat_hash_map<std::string, bool>> journaled_names;
+  for (evidence::FragmentSummary& fragment : evidence.fragments) {
+    const auto journaled = evidence.journal_fnodes.find(fragment.frag);
+    if (!fragment.fnode || !rules::lacks_counted_entries(fragment) ||
+        journaled == evidence.journal_fnodes.end() || journaled->second.version < fragment.fnode->version)
+      continue;
+    if (!journaled_names) journaled_names = link_finder_.list_journaled_names(evidence.inode);
+    int64_t entry_count = absl::c_count_if(*journaled_names, [&](const auto& entry) {
+      return entry.second &&
+             fragment.frag.contains(cephfs::hash_dentry_name(summary->directory->dir_hash, entry.first));
+    });
+    store::for_each_omap_entry(
+        context_.get_store(), get_dirfrag_object(settings_.metadata_pool, {evidence.inode, fragment.frag}),
+        "", [&](std::string& omap_key, std::string&) {
+          const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
+          entry_count += key && key->is_head() && !journaled_names->contains(std::string(key->name)) ? 1 : 0;
+        });
+    const cephfs::FragStat& counted = journaled->second.fragstat;
+    fragment.is_completed_by_journals =
+        static_cast<uint64_t>(entry_count) ==
+        static_cast<uint64_t>(counted.file_count) + static_cast<uint64_t>(counted.subdirectory_count);
+  }
+}
+
+void EvidenceCorrector::count_removed_links(InodeEvidence& evidence) const {
+  if (evidence.clean_remotes.empty()) return;
+  std::map<std::pair<InodeNumber, std::string>, uint64_t> versions;
+  const auto add_link = [&](InodeNumber parent, const std::string& name, uint64_t version) {
+    uint64_t& newest = versions[{parent, name}];
+    newest = std::max(newest, version);
+  };
+  for (const evidence::StoredRemote& link : evidence.stored_remotes)
+    add_link(link.address.parent, link.address.name, link.fnode_version);
+  for (const auto* links : {&evidence.journal_remotes, &evidence.clean_remotes}) {
+    for (const evidence::JournalRemote& link : *links) add_link(link.parent, link.name, link.version);
+  }
+  const evidence::InodeSummary* summary = rules::choose_attributes(evidence).summary;
+  if (summary == nullptr || std::ssize(versions) < summary->link_count) return;
+  evidence.removed_link_count = absl::c_count_if(versions, [&](const auto& entry) {
+    return link_finder_.is_removed_by_journal({entry.first.first, entry.first.second, entry.second});
+  });
 }
 
 }  // namespace nsrebuild::planner

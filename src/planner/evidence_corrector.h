@@ -27,6 +27,8 @@ class EvidenceCorrector {
   bool is_trusted_ancestor_claim(InodeNumber inode, const evidence::Claim& claim,
                                  const evidence::InodeSummary* summary) const;
   void mark_implausible_backtraces(evidence::InodeEvidence& evidence) const;
+  void mark_completed_dirfrags(evidence::InodeEvidence& evidence) const;
+  void count_removed_links(evidence::InodeEvidence& evidence) const;
 
   engine::TaskContext& context_;
   Emitter& emitter_;

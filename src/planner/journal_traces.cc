@@ -5,6 +5,7 @@
 
 #include "engine/groups.h"
 #include "planner/dirfrag_reader.h"
+#include "planner/replay_check.h"
 #include "planner/stages.h"
 #include "scan/journal_coverage.h"
 
@@ -82,7 +83,9 @@ std::vector<plan::DamagedJournal> date_damaged_journals(engine::DatasetReader& r
                                                         const std::vector<evidence::JournalReport>& reports) {
   std::vector<plan::DamagedJournal> journals;
   for (const evidence::JournalReport& report : reports) {
-    if (report.is_purge_queue || (!report.is_header_lost && report.lost_ranges.empty())) continue;
+    if (report.is_purge_queue || (!report.is_header_lost && report.lost_ranges.empty() &&
+                                  !is_older_journal_copy(resolved, report.rank)))
+      continue;
     const auto get_seconds = [&](std::string_view prefix) {
       return static_cast<uint32_t>(get_count(resolved.maxima, format_maximum_name(prefix, report.rank)));
     };

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "engine/groups.h"
+#include "planner/dirfrag_reader.h"
 #include "planner/stages.h"
 #include "scan/journal_coverage.h"
 #include "scan/replay_outcome.h"
@@ -11,6 +12,11 @@ namespace nsrebuild::planner {
 namespace {
 
 std::string get_free_inode_maximum(cephfs::Rank rank) { return "free_inode_in_use/" + std::to_string(rank); }
+
+constexpr size_t kMaxWritersPerRead = 1024;
+// The values of get_outdated_journal_maximum.
+constexpr uint64_t kLaterDirfrag = 1;
+constexpr uint64_t kLaterDirfragOfMds = 2;
 
 std::string get_outdated_journal_maximum(cephfs::Rank rank) {
   return "outdated_journal/" + std::to_string(rank);
@@ -38,46 +44,79 @@ void ReplayChecker::check_inode_in_use(InodeNumber inode) {
   if (table->second.is_free(inode)) context_.raise_maximum(get_free_inode_maximum(rank), inode);
 }
 
-// The MDS raises an fnode's version without an event when it drops the dentries of removed snapshots. It
-// changes the mtime and the rctime only with an event. Each log segment starts with the fnodes of the rank's
-// subtree roots, whose rctime follows the changes of every directory below.
+// The MDS raises an fnode's version by one without an event, before a split and when it drops the dentries of
+// removed snapshots. It changes the mtime and the rctime only with an event. But one mtime in the future
+// fixes the rctime of every ancestor, so only the version can show a later change there.
+bool ReplayChecker::has_later_change(const evidence::FragmentSummary::Fnode& stored,
+                                     const evidence::FragmentSummary::Fnode& journaled) {
+  if (stored.version <= journaled.version) return false;
+  if (stored.fragstat.mtime > journaled.fragstat.mtime || stored.rstat.ctime > journaled.rstat.ctime)
+    return true;
+  load_coverage();
+  return stored.version > journaled.version + 1 && journaled.rstat.ctime.seconds > last_event_seconds_;
+}
+
+// Each log segment starts with the fnodes of the rank's subtree roots, which follow the changes of every
+// directory below.
 void ReplayChecker::check_dirfrags(const evidence::InodeEvidence& evidence) {
   if (evidence.journal_fnodes.empty()) return;
   for (const evidence::FragmentSummary& stored : evidence.fragments) {
     const auto journaled = evidence.journal_fnodes.find(stored.frag);
     if (!stored.fnode || journaled == evidence.journal_fnodes.end() ||
-        stored.fnode->version <= journaled->second.version ||
-        (stored.fnode->fragstat.mtime <= journaled->second.fragstat.mtime &&
-         stored.fnode->rstat.ctime <= journaled->second.rstat.ctime))
+        !has_later_change(*stored.fnode, journaled->second))
       continue;
-    if (const std::optional<cephfs::Rank> rank = find_subtree_rank({evidence.inode, stored.frag}))
-      context_.raise_maximum(get_outdated_journal_maximum(*rank), 1);
+    const cephfs::DirfragId dirfrag{evidence.inode, stored.frag};
+    const auto report_rank = [&](cephfs::Rank rank) {
+      context_.raise_maximum(get_outdated_journal_maximum(rank), kLaterDirfrag);
+      later_dirfrags_.push_back({rank, dirfrag});
+    };
+    load_coverage();
+    if (const auto root = subtree_ranks_->find(dirfrag); root != subtree_ranks_->end())
+      report_rank(root->second);
     if (!absl::c_linear_search(evidence.retained_frags, stored.frag)) continue;
     for (const evidence::JournalVersions& versions : evidence.journal_versions) {
-      if (versions.frag == stored.frag)
-        context_.raise_maximum(get_outdated_journal_maximum(versions.rank), 1);
+      if (versions.frag == stored.frag) report_rank(versions.rank);
+    }
+  }
+  if (later_dirfrags_.size() >= kMaxWritersPerRead) check_writers();
+}
+
+// A replaced job or its mount also leaves later dirfrags, but they write as clients.
+void ReplayChecker::check_writers() {
+  if (later_dirfrags_.empty()) return;
+  std::vector<store::ReadRequest> requests(later_dirfrags_.size());
+  for (size_t index = 0; index < requests.size(); ++index) {
+    requests[index].object = get_dirfrag_object(metadata_pool_, later_dirfrags_[index].dirfrag);
+    requests[index].truncate_sequence = true;
+  }
+  const std::vector<store::ReadResult> results = context_.get_store().read_batch(requests);
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (results[index].exists && results[index].writer_id == 0)
+      context_.raise_maximum(get_outdated_journal_maximum(later_dirfrags_[index].rank), kLaterDirfragOfMds);
+  }
+  later_dirfrags_.clear();
+}
+
+void ReplayChecker::load_coverage() {
+  if (subtree_ranks_) return;
+  subtree_ranks_.emplace();
+  for (auto cursor = context_.open_cursor(scan::kJournalCoverageDataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    const scan::JournalCoverage coverage = cursor->get_record();
+    last_event_seconds_ = std::max(last_event_seconds_, coverage.last_seconds);
+    std::set<InodeNumber> exported;  // The rank may have exported one fragment of its root.
+    for (const auto& [dirfrag, is_root] : coverage.boundaries) {
+      if (!is_root || coverage.uncertain_roots.contains(dirfrag)) exported.insert(dirfrag.inode);
+    }
+    for (const auto& [dirfrag, is_root] : coverage.boundaries) {
+      if (!exported.contains(dirfrag.inode))
+        subtree_ranks_->emplace(dirfrag, static_cast<cephfs::Rank>(cursor->get_key()));
     }
   }
 }
 
-std::optional<cephfs::Rank> ReplayChecker::find_subtree_rank(cephfs::DirfragId root) {
-  if (!subtree_ranks_) {
-    subtree_ranks_.emplace();
-    for (auto cursor = context_.open_cursor(scan::kJournalCoverageDataset, {}); cursor->is_valid();
-         cursor->advance()) {
-      const scan::JournalCoverage coverage = cursor->get_record();
-      std::set<InodeNumber> exported;  // The rank may have exported one fragment of its root.
-      for (const auto& [dirfrag, is_root] : coverage.boundaries) {
-        if (!is_root || coverage.uncertain_roots.contains(dirfrag)) exported.insert(dirfrag.inode);
-      }
-      for (const auto& [dirfrag, is_root] : coverage.boundaries) {
-        if (!exported.contains(dirfrag.inode))
-          subtree_ranks_->emplace(dirfrag, static_cast<cephfs::Rank>(cursor->get_key()));
-      }
-    }
-  }
-  const auto found = subtree_ranks_->find(root);
-  return found == subtree_ranks_->end() ? std::nullopt : std::optional(found->second);
+bool is_older_journal_copy(const engine::StageResult& resolved, cephfs::Rank rank) {
+  return get_count(resolved.maxima, get_outdated_journal_maximum(rank)) == kLaterDirfragOfMds;
 }
 
 InodeNumber get_free_inode_in_use(const engine::StageResult& resolved, cephfs::Rank rank) {

@@ -45,6 +45,19 @@ bool SupersededLinkFinder::is_removed_by_journal(const evidence::Claim& link) {
   return found != versions.end() && found->second > link.version;
 }
 
+// The source of a rename is journaled twice at one version, and the null dentry is the later one.
+absl::flat_hash_map<std::string, bool> SupersededLinkFinder::list_journaled_names(
+    cephfs::InodeNumber directory) {
+  absl::flat_hash_map<std::string, std::pair<uint64_t, bool>> newest;  // The version, and whether it is null.
+  read_evidence(reader_, directory, [&](evidence::Evidence&& record) {
+    if (const auto* dentry = std::get_if<evidence::JournalNull>(&record))
+      newest[dentry->name] = std::max(newest[dentry->name], {dentry->version, !dentry->is_replacement});
+  });
+  absl::flat_hash_map<std::string, bool> names;
+  for (const auto& [name, state] : newest) names[name] = !state.second;
+  return names;
+}
+
 bool SupersededLinkFinder::is_vacated(const evidence::Claim& link) {
   return is_removed_by_journal(link) ||
          rules::is_absent_from_later_dirfrag(link, resolve_directory(link.parent));

@@ -38,9 +38,11 @@ bool changes_any_name(const std::set<Location>& names, const rules::Resolution& 
     return unlinked_names.contains(removed) && !(is_stray && cephfs::is_stray_directory(removed.first)) &&
            (removed != primary || !placement.exists || placement.lost_reason);
   };
+  // An unfinished split leaves a link in two dirfrags, and the plan writes it once more.
   return absl::c_any_of(placement.removed_links, is_unjournaled_removal) ||
          absl::c_any_of(placement.added_remotes, [&](const auto& added) {
-           return names.contains({added.first, added.second.name});
+           return names.contains({added.first, added.second.name}) &&
+                  rules::count_stored_links(resolution, {added.first, added.second.name}, false) < 2;
          });
 }
 

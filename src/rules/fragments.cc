@@ -214,6 +214,7 @@ bool has_misplaced_keys(const DirectoryState& directory, const evidence::Fragmen
 
 bool lacks_counted_entries(const evidence::FragmentSummary& fragment) {
   if (!fragment.fnode) return true;
+  if (fragment.is_completed_by_journals) return false;
   // A corrupt entry still has its key, but only head keys are counted in the fnode.
   const uint64_t head_count = fragment.newest_snap_id == 0
                                   ? fragment.key_count

@@ -65,10 +65,9 @@ void resolve_attributes(const InodeEvidence& evidence, Resolution& resolution) {
   resolution.has_pending_statistics = (summary.flags & InodeSummary::kPendingStatistics) != 0;
 }
 
-// Without attributes, data decides: treating a file as a directory would leave its objects unreachable. But
-// any client can create an object, so against other evidence of a directory, only one that an MDS creates for
-// each file counts. Against a dirfrag, it needs its backtrace too: a crash leaves the data of files whose
-// creation was never journaled, and their numbers are used again.
+// Without attributes, the objects decide. But any client can create one, so against other evidence of a
+// directory, only one that an MDS creates for each file counts. It needs its backtrace too: a crash leaves
+// the data of files whose creation was never journaled, and their numbers are used again.
 void resolve_file_type(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
   if (resolution.summary) {
     resolution.file_type = resolution.summary->file_type;
@@ -78,14 +77,13 @@ void resolve_file_type(const InodeEvidence& evidence, const Settings& settings, 
       find_newest_backtrace(evidence, [&](const evidence::OwnBacktrace& candidate) {
         return candidate.object_pool != settings.metadata_pool;
       });
-  const bool has_data = has_file_data(evidence);
   const bool is_file =
       !evidence.is_parent || absl::c_any_of(evidence.data_objects, [&](const evidence::DataObject& object) {
         return object.pool == settings.data_pools.front() && object.rados_namespace.empty() &&
-               (backtrace != nullptr || (has_data && evidence.fragments.empty()));
+               backtrace != nullptr;
       });
   resolution.file_type = is_file && !is_system_directory(evidence.inode) ? DT_REG : DT_DIR;
-  if (resolution.is_directory() || has_data) return;
+  if (resolution.is_directory() || has_file_data(evidence)) return;
   if (backtrace != nullptr && backtrace->symlink_target) {
     resolution.file_type = DT_LNK;
     resolution.file.symlink_target = backtrace->symlink_target;
@@ -185,7 +183,7 @@ void add_imported_links(const InodeEvidence& evidence, int64_t link_count, std::
   std::set<std::pair<InodeNumber, std::string>> names = known_names;
   for (const evidence::JournalRemote& remote : evidence.clean_remotes)
     names.emplace(remote.parent, remote.name);
-  if (std::ssize(names) > link_count) return;
+  if (std::ssize(names) - evidence.removed_link_count > link_count) return;
   for (const evidence::JournalRemote& remote : evidence.clean_remotes) {
     if (!known_names.contains({remote.parent, remote.name})) links.push_back(make_journaled_link(remote));
   }

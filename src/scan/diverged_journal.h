@@ -23,9 +23,9 @@ std::optional<ContiguousEntries> find_diverged_entries(const LogReader& journal,
                                                        store::PoolId metadata_pool,
                                                        std::span<const ContiguousEntries> earlier_results);
 
-// For a journal that starts with a reset, returns the range of the earlier updates that are newer than their
-// stored dirfrags, or nothing if there is none.
+// For a journal that starts with a reset or without a subtree map, returns the range of the earlier updates
+// that are newer than their stored dirfrags, or nothing if there is none.
 std::optional<cephfs::ByteRange> find_discarded_updates(const LogReader& journal, store::ObjectReader& reader,
-                                                        store::PoolId metadata_pool);
+                                                        store::PoolId metadata_pool, bool is_reset);
 
 }  // namespace nsrebuild::scan

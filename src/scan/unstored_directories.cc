@@ -17,6 +17,12 @@ void UnstoredDirectories::add_event(const cephfs::JournalEvent& event, const Lum
   if (const auto* exported = std::get_if<cephfs::ExportEvent>(&event.body)) {
     for (const cephfs::InodeNumber inode : list_subtree(exported->base, exported->bounds))
       complete_.erase(inode);
+  } else if (const auto* start = std::get_if<cephfs::ImportStartEvent>(&event.body)) {
+    importing_directories_[start->base] = lumps.whole_directories;
+  } else if (const auto* finish = std::get_if<cephfs::ImportFinishEvent>(&event.body)) {
+    const auto imported = importing_directories_.extract(finish->base);
+    if (!imported || finish->success) return;
+    for (const cephfs::InodeNumber inode : imported.mapped()) complete_.erase(inode);
   }
 }
 

@@ -24,6 +24,7 @@ class UnstoredDirectories {
   void link_directory(cephfs::InodeNumber directory, cephfs::DirfragId parent, std::string_view name);
 
   absl::btree_set<cephfs::InodeNumber> complete_;
+  absl::btree_map<cephfs::DirfragId, std::vector<cephfs::InodeNumber>> importing_directories_;  // By base.
   absl::flat_hash_map<cephfs::InodeNumber, uint8_t> dir_hashes_;
   // The last journaled dentry of each directory, in both directions. Its frag is as narrow as is known, since
   // the parent may be split later.

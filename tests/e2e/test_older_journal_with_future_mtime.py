@@ -34,3 +34,21 @@ def test_older_journal_is_damage_whatever_the_rctime(cluster, mtime):
 
     summary = cluster.run_nsrebuild("plan").stdout
     assert not summary.startswith("No damage"), f"a future mtime hides an outdated journal: {summary}"
+
+
+def test_future_mtime_is_no_damage(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/unpacked")
+        client.write_file("/unpacked/file", b"data")
+        client.utime("/unpacked/file", (FUTURE_SECONDS, FUTURE_SECONDS))
+        client.mkdir("/.snap/removed", 0o755)
+        client.write_file("/unpacked/second", b"data")
+        client.rmdir("/.snap/removed")
+    cluster.flush_journals()
+    cluster.replay_journals()
+    with cluster.mount_client() as client:
+        client.write_file("/unpacked/third", b"data")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+
+    assert cluster.run_nsrebuild("plan").stdout.startswith("No damage")

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import damage
+from harness.findings import list_path_findings
 from harness.objects import format_object_name, read_object, read_object_versions, read_omap
 from harness.process import wait_until
 
@@ -177,19 +178,26 @@ def test_older_copy_of_the_journal_is_damage(cluster):
 
 def test_older_copy_of_the_journal_has_work_to_redo(cluster):
     assert "Redo the work" in plan_with_older_journal(cluster), "an outdated journal has no redo list"
+    assert "subtree-uncertain" in list_path_findings(cluster, "/")
 
 
-def test_unwritten_file_in_a_rados_namespace_is_no_damage(cluster):
+@pytest.mark.parametrize("is_object_lost", [False, True])
+def test_unwritten_file_in_a_rados_namespace_has_the_evidence_of_a_lost_object(cluster, is_object_lost):
     with cluster.mount_client() as client:
         client.make_directories("/data")
         client.setxattr("/data", "ceph.dir.layout.pool_namespace", b"tenant", 0)
         # The client's check of its permissions creates object 0 of the first file.
         client.write_file("/data/first", b"data")
-        client.write_file("/data/sparse")
-        client.truncate("/data/sparse", 20)
+        client.write_file("/data/file", b"data" * is_object_lost)
+        client.truncate("/data/file", 20)
+        name = format_object_name(client.get_inode("/data/file"))
     cluster.fail_flushed_filesystem()
+    if is_object_lost:
+        cluster.open_pool(cluster.data_pool, "tenant").remove_object(name)
+    assert name not in cluster.list_objects(cluster.data_pool, "tenant")
 
-    assert get_verdict(cluster) == "no-damage", "an undamaged filesystem has another verdict"
+    assert get_verdict(cluster) == "data-uncertain"
+    assert list_damage_codes(cluster) == {"data-uncertain"}
 
 
 @pytest.mark.parametrize("is_unlinked", [False, True])

@@ -262,6 +262,7 @@ class InodeResolver {
     context_.add_counter(kFileCounter, std::exchange(intact_file_count_, 0));
     snapshots_.report_maxima();
     journal_traces_.flush_births();
+    replay_checker_.check_writers();
     for (const auto& [rank, inode] : highest_inodes_)
       context_.raise_maximum(get_highest_inode_maximum(rank), inode);
   }
@@ -282,6 +283,9 @@ class InodeResolver {
     if (const auto pool = rules::find_detached_pool(evidence, settings_))
       context_.add_counter(get_detached_pool_counter(*pool), 1);
     Resolution resolution = rules::resolve_inode(evidence, settings_);
+    if (!settings_.incomplete_journal_ranks.empty())
+      rules::restrict_growth_without_write([&] { return corrector_.read_newest_inode(evidence); },
+                                           resolution);
     discarded_updates_.restrict_access(evidence, resolution);
     rules::restrict_file_of_two_owners(
         evidence, settings_,
@@ -357,7 +361,7 @@ class InodeResolver {
   NameEmitter names_{emitter_, corrector_};
   DiscardedUpdateRestrictor discarded_updates_{context_, settings_};
   JournalTraceRecorder journal_traces_{context_, settings_};
-  ReplayChecker replay_checker_{context_};
+  ReplayChecker replay_checker_{context_, settings_.metadata_pool};
   ForeignJournalCheck foreign_journals_{context_, settings_};
   check::FactRecorder facts_{context_};
   ObjectSpanBuilder span_builder_{uses_shortcuts_ ? evidence::kMaxSingleObjectCount : SIZE_MAX};

@@ -453,6 +453,14 @@ std::vector<size_t> list_absent_stats(const InodeEvidence& evidence, const Inode
   return needed_stats;
 }
 
+void restrict_grown_file(Resolution& resolution) {
+  resolution.file.is_root_only = true;
+  resolution.findings.push_back(
+      {Finding::kInodeReused, fmt::format("its data beyond size {} may be that of an earlier file with the "
+                                          "same number, so it belongs to root",
+                                          resolution.summary->size)});
+}
+
 }  // namespace
 
 std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& settings) {
@@ -573,15 +581,19 @@ void resolve_file_state(const InodeEvidence& evidence, const Settings& settings,
   } else {
     resolve_recorded_size(evidence, layout, end, settings, resolution);
   }
-  if (end.may_be_foreign && file.size > summary->size) {
-    file.is_root_only = true;
-    resolution.findings.push_back(
-        {Finding::kInodeReused,
-         fmt::format("its data beyond size {} may be that of an earlier file with the same "
-                     "number, so it belongs to root",
-                     summary->size)});
-  }
+  if (end.may_be_foreign && file.size > summary->size) restrict_grown_file(resolution);
   if (is_regular) propose_truncation(evidence, layout, resolution);
+}
+
+void restrict_growth_without_write(absl::FunctionRef<cephfs::Inode()> read_inode, Resolution& resolution) {
+  const std::optional<InodeSummary>& summary = resolution.summary;
+  const FileState& file = resolution.file;
+  const cephfs::Time mtime = evidence::make_time(file.mtime_ns);
+  if (!summary || summary->file_type != DT_REG || file.size <= summary->size || file.is_root_only ||
+      summary->open_file || summary->link_count <= 0 || (summary->flags & kTruncating) != 0 ||
+      mtime.seconds == 0 || mtime.seconds > summary->ctime_ceiling)
+    return;
+  if (mtime <= read_inode().ctime) restrict_grown_file(resolution);
 }
 
 void schedule_truncation(Resolution& resolution, bool is_erasure_coded) {

@@ -1,6 +1,8 @@
 // The rules for a non-directory's layout, size and truncation state.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <string_view>
 #include <vector>
@@ -43,6 +45,10 @@ void report_unreferenced_data(const InodeEvidence& evidence, const cephfs::FileL
 
 // Sets `file` from `summary` and the evidence, for which list_needed_stats must return nothing.
 void resolve_file_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution);
+
+// Makes a closed file root's if it has grown although no object was written after its recorded ctime. The
+// further bytes are then an earlier inode's, unless a client with a slow clock has appended them.
+void restrict_growth_without_write(absl::FunctionRef<cephfs::Inode()> read_inode, Resolution& resolution);
 
 // Key: the id of an erasure-coded data pool.
 constexpr Dataset<NoPayload> kErasureCodedPoolsDataset{"erasure_coded_pools"};

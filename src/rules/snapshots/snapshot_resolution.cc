@@ -55,10 +55,14 @@ bool is_in_unfinished_split(const DirectoryState& directory, cephfs::Frag leaf) 
 // A dirfrag that an MDS has not stored yet is missing too, but a journal has all of its entries.
 bool has_lost_entries(const InodeEvidence& evidence, const Settings& settings,
                       const DirectoryState& directory) {
+  const bool is_in_complete_journal = absl::c_any_of(evidence.whole_copy_ranks, [&](cephfs::Rank rank) {
+    return !absl::c_linear_search(settings.incomplete_journal_ranks, rank);
+  });
   const auto is_incomplete = [&](cephfs::Frag leaf) {
     const evidence::FragmentSummary* fragment = find_fragment(directory, leaf);
     const bool is_stored = fragment != nullptr && (fragment->fnode || fragment->key_count > 0);
     if (is_stored) return fragment->fnode && lacks_counted_entries(*fragment);
+    if (is_in_complete_journal) return false;
     return !settings.incomplete_journal_ranks.empty() ||
            !(evidence.is_complete_in_journal || is_in_unfinished_split(directory, leaf));
   };

@@ -53,6 +53,16 @@ TEST_F(ImportedLinkTest, StaysRenamedIfTheNewNameIsStored) {
   EXPECT_EQ(find_inode("/a/b/renamed"), file);
 }
 
+TEST_F(ImportedLinkTest, IsRestoredIfAJournalHasRemovedTheOtherStoredName) {
+  fs.add_link(directory_b, "former", file);
+  journal_import(2);
+  journal_change(directory_b, 500).null_bits = {{.name = "former", .version = 500}};
+  lose_dirfrag();
+  recover_ranks();
+  EXPECT_EQ(find_inode("/c/link"), file);
+  EXPECT_FALSE(tree.contains("/a/b/former"));
+}
+
 TEST_F(ImportedLinkTest, StaysRemovedIfALaterDirfragLacksIt) {
   journal_import(2);
   set_fnode_version(directory_c, read_fnode(directory_c).version + 2);

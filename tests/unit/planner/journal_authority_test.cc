@@ -49,6 +49,28 @@ class JournalAuthorityTest : public JournalHistoryTest {
     fs.write_object({.object = get_dirfrag(directory), .remove = true});
   }
 
+  // Rank 0 journals an inode without objects in /c, which is stored later without it.
+  InodeNumber journal_departed_inode(uint32_t mode, uint64_t size) {
+    const InodeNumber inode = journal_creation(directory_c, "departed", 500);
+    auto& metablob = std::get<cephfs::UpdateEvent>(journals[0].back().body).metablob;
+    cephfs::Inode& journaled = metablob.add_lump({directory_c}).full_bits.front().store.inode;
+    journaled = cephfs::make_inode(inode, mode, {2000, 0}, journaled.layout);
+    journaled.version = 500;
+    journaled.size = size;
+    set_fnode_version(directory_c, 600);
+    return inode;
+  }
+
+  // `rank` journals the creation of /a/new, whose dirfrag it has not stored.
+  InodeNumber journal_unstored_directory(cephfs::Rank rank) {
+    cephfs::Inode inode = cephfs::make_inode(fs.allocate_inode(), S_IFDIR | 0755, {2000, 0});
+    inode.version = 500;
+    journal_change(directory_a, 500, rank).full_bits = {{.name = "new", .version = 500, .store = {inode}}};
+    auto& metablob = std::get<cephfs::UpdateEvent>(journals[rank].back().body).metablob;
+    metablob.add_lump({inode.number}).state |= cephfs::kDirlumpComplete;
+    return inode.number;
+  }
+
   void link_file_in_c(const std::vector<std::string>& names, int32_t link_count) {
     for (const std::string& name : names) fs.add_link(directory_c, name, file);
     fs.edit_dentry(directory_a, "file",
@@ -58,6 +80,26 @@ class JournalAuthorityTest : public JournalHistoryTest {
 
 TEST_F(JournalAuthorityTest, AppendOfAClientGrowsTheFileAfterItsJournalIsLost) {
   extend_first_object();
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").size, 100);
+  EXPECT_EQ(get_inode("/a/file").uid, 1001);
+}
+
+TEST_F(JournalAuthorityTest, BytesThatPrecedeTheRecordedWriteAreReachableForRootOnly) {
+  extend_first_object();
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { dentry.store.inode.ctime = {5000, 1}; });
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").size, 100);
+  EXPECT_EQ(get_inode("/a/file").uid, 0);
+}
+
+TEST_F(JournalAuthorityTest, AppendJustAfterTheRecordedWriteStaysWithItsOwner) {
+  fs.write_object({.object = get_data_object(file),
+                   .replace_data = std::string(100, 'x'),
+                   .mtime_ns = 5000 * std::nano::den + 2});
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { dentry.store.inode.ctime = {5000, 1}; });
   lose_journal(1);
   recover();
   EXPECT_EQ(get_inode("/a/file").size, 100);
@@ -134,6 +176,41 @@ TEST_F(JournalAuthorityTest, DirectoryRenamedOutOfALostSubtreeIsNotCovered) {
   lose_journal(1);
   recover();
   EXPECT_EQ(find_inode(format_lost_path("deleted", nested, "nested")), nested);
+}
+
+TEST_F(JournalAuthorityTest, EmptyDirectoryThatHasLeftItsNameIsReportedAfterAJournalLoss) {
+  const InodeNumber inode = journal_departed_inode(S_IFDIR | 0755, 0);
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(find_inode("/c/departed"), 0);
+  EXPECT_EQ(outcome.get_record(inode, Finding::kLinkRemoved).path, "/c/departed");
+}
+
+TEST_F(JournalAuthorityTest, EmptyDirectoryThatHasLeftItsNameWasDeletedIfNoJournalIsLost) {
+  const InodeNumber inode = journal_departed_inode(S_IFDIR | 0755, 0);
+  recover();
+  EXPECT_EQ(outcome.list_codes(inode), Codes{});
+}
+
+TEST_F(JournalAuthorityTest, FileThatHasLeftItsNameAndItsDataWasDeleted) {
+  const InodeNumber inode = journal_departed_inode(S_IFREG | 0644, 10);
+  lose_journal(1);
+  recover();
+  EXPECT_THAT(outcome.list_codes(inode), Not(Contains("link-removed")));
+}
+
+TEST_F(JournalAuthorityTest, UnstoredDirectoryOfACompleteJournalHasNoLostDirfrag) {
+  const InodeNumber inode = journal_unstored_directory(1);
+  lose_journal(0);
+  recover();
+  EXPECT_THAT(outcome.list_codes(inode), Not(Contains("fragment-missing")));
+}
+
+TEST_F(JournalAuthorityTest, UnstoredDirectoryMayHaveHadLaterEntriesInItsDamagedJournal) {
+  const InodeNumber inode = journal_unstored_directory(1);
+  journals[1].push_back({cephfs::NoOpEvent{}});
+  recover();
+  EXPECT_THAT(outcome.list_codes(inode), Contains("fragment-missing"));
 }
 
 TEST_F(JournalAuthorityTest, CopyOfTheAuthorityIsCurrentInALostDirfrag) {

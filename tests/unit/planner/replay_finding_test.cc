@@ -33,6 +33,26 @@ class ReplayFindingTest : public JournalHistoryTest {
     return codes;
   }
 
+  // Stores the fnode of a journaled creation in /a without its dentry.
+  void store_fnode_ahead_of_entries() {
+    edit_fnode(directory_a, [](cephfs::Fnode& fnode) { ++fnode.fragstat.file_count; });
+    journal_new_file(directory_a, "new");
+    set_fnode_version(directory_a, 501);
+  }
+
+  // Journals a creation and then a subtree map with `root`, and moves expire_pos to the end.
+  bool reports_expired_creation(InodeNumber root) {
+    journal_new_file(directory_c, "new");
+    journals[0].push_back({cephfs::SubtreeMapEvent{.subtrees = {{{root}, {}}}, .event_sequence = 3}});
+    write_journals();
+    const store::ObjectId object{kMetadataPool, "",
+                                 cephfs::format_object_name(cephfs::get_journal_inode(0), 0)};
+    cephfs::JournalHeader header = cephfs::decode_journal_header(fs.read_object(object).data);
+    header.expire_position = header.write_position;
+    fs.write_object({.object = object, .replace_data = cephfs::encode_journal_header(header)});
+    return fs.recover().list_codes(0).contains("journal-damaged");
+  }
+
   InodeNumber write_nameless_object(uint64_t mtime_seconds = kJournalStartSeconds) {
     const InodeNumber inode = fs.allocate_inode();
     fs.write_object({.object = get_data_object(inode),
@@ -73,6 +93,40 @@ TEST_F(ReplayFindingTest, NamelessFileIsDamageIfADirfragIsLost) {
   write_nameless_object();
   fs.write_object({.object = get_dirfrag(directory_b), .remove = true});
   EXPECT_TRUE(recover_damage_codes().contains("no-backtrace"));
+}
+
+TEST_F(ReplayFindingTest, FnodeThatCountsAJournaledEntryIsNoLostDirfrag) {
+  store_fnode_ahead_of_entries();
+  write_nameless_object();
+  EXPECT_FALSE(recover_damage_codes().contains("no-backtrace"));
+}
+
+TEST_F(ReplayFindingTest, FnodeThatAlsoCountsALostEntryIsALostDirfrag) {
+  store_fnode_ahead_of_entries();
+  fs.remove_dentry(directory_a, "file");
+  write_nameless_object();
+  EXPECT_TRUE(recover_damage_codes().contains("no-backtrace"));
+}
+
+TEST_F(ReplayFindingTest, HardLinkInBothDirfragsOfAnUnfinishedSplitIsReplay) {
+  fs.add_link(directory_c, "link", file);
+  fs.recover();
+  cephfs::FullBit directory = make_full_bit(kRoot, "c", "c", 500);
+  directory.store.frag_tree.splits[{}] = 1;
+  const cephfs::Frag leaf =
+      directory.store.frag_tree.find_leaf(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, "link"));
+  fs.write_dentry(directory_c, "link", fs.read_dentry(directory_c, "link"), leaf);
+  journal_change(kRoot, 500).full_bits = {directory};
+  recover_ranks();
+  EXPECT_TRUE(outcome.get_record(file, Finding::kDentryMisplaced).is_replay);
+}
+
+TEST_F(ReplayFindingTest, EmptyJournalOfARankThatHasExportedAllSubtreesHasLostNothing) {
+  EXPECT_FALSE(reports_expired_creation(cephfs::get_mdsdir_inode(0)));
+}
+
+TEST_F(ReplayFindingTest, EmptyJournalOfARankWithASubtreeHasLostItsUnstoredUpdates) {
+  EXPECT_TRUE(reports_expired_creation(kRoot));
 }
 
 TEST_F(ReplayFindingTest, CorruptFnodeOfAJournaledDirectoryIsDamage) {

@@ -62,6 +62,17 @@ TEST_F(UnstoredDirectoriesTest, ExportOfAFragmentLeavesTheOtherFragments) {
   EXPECT_THAT(directories.get_directories(), ElementsAre(kResults));
 }
 
+TEST_F(UnstoredDirectoriesTest, FailedImportLeavesTheDirectoryWithTheExporter) {
+  constexpr cephfs::InodeNumber kImported = kProject + 3;
+  for (const bool is_successful : {true, false}) {
+    cephfs::ImportStartEvent start{.base = {kImported}};
+    start.metablob.add_lump({kImported}).state |= cephfs::kDirlumpComplete;
+    add_event({start});
+    add_event({cephfs::ImportFinishEvent{.base = {kImported}, .success = is_successful}});
+    EXPECT_EQ(directories.get_directories().contains(kImported), is_successful);
+  }
+}
+
 // The dentry of /project/results was journaled before /project was split.
 TEST_F(UnstoredDirectoriesTest, ExportOfALaterFragmentEndsOnlyTheNamesThatHashToIt) {
   const cephfs::Frag first_half = cephfs::Frag{}.get_child(0, 1);
