@@ -20,6 +20,23 @@ def encode_acl(owner_bits, group_bits, other_bits, *named_entries):
     return struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
 
 
+def get_acl_mode(acl):
+    bits = {tag: bits for tag, bits, _ in struct.iter_unpack("<HHI", acl[4:])}
+    return bits[OWNER] << 6 | bits[MASK] << 3 | bits[OTHER]
+
+
+def apply_mode_to_xattrs(xattrs, mode):
+    """Returns `xattrs` after a chmod, which changes three entries of an ACL with a mask."""
+    if not (acl := xattrs.get(ACCESS_ACL)):
+        return xattrs
+    new_bits = {OWNER: mode >> 6 & 7, MASK: mode >> 3 & 7, OTHER: mode & 7}
+    entries = [
+        struct.pack("<HHI", tag, new_bits.get(tag, bits), number)
+        for tag, bits, number in struct.iter_unpack("<HHI", acl[4:])
+    ]
+    return xattrs | {ACCESS_ACL: acl[:4] + b"".join(entries)}
+
+
 def is_permitted(entry, uid, gids, requested_bits):
     if uid == entry.uid:
         return (entry.mode >> 6) & requested_bits == requested_bits

@@ -17,6 +17,7 @@ from harness.guarantees import list_broken_guarantees
 from harness.later_use import judge_later_use, read_baseline, run_later_use
 from harness.losses import LossChecker, read_findings, read_removed_snap_ids
 from harness.mds_map import attach_data_pool, recreate_mds_map
+from harness.readers import list_reader_problems, read_unexpected_access
 from harness.records import read_records
 from harness.scenario import (
     replay_and_reset_journals,
@@ -25,6 +26,7 @@ from harness.scenario import (
     wait_until_ranks_match_max_mds,
 )
 from harness.tree import LOST_AND_FOUND, assert_no_problems, is_within
+from harness.use_after_damage import change_head_and_compare_snapshots, restore_from_listing
 from harness.views import HEAD, HEAD_SNAP_ID, list_view_differences, read_views
 
 # In the order in which they must run: without_damage corrects the reference that with_damage uses.
@@ -45,11 +47,24 @@ def list_unconditional_problems(checker, findings):
     ]
 
 
+def list_unreported_departures(checker, findings):
+    """A live inode that has no object, and has left its last known name, needs a finding of its own."""
+    reported_inodes = {int(finding["inode"], 16) for finding in findings if finding["severity"] != "repaired"}
+    actual_inodes = {entry.inode for entry in checker.actual_views[HEAD].tree.values()}
+    return [
+        f"{path!r} ({entry.inode:x}) has vanished without a finding"
+        for path, entry in checker.expected_views[HEAD].tree.items()
+        if entry.inode in checker.surviving.superseded_inodes - actual_inodes - reported_inodes
+        and not (entry.digest and checker.surviving.get_copy(entry.inode, HEAD_SNAP_ID).size)
+    ]
+
+
 def list_problems_after_damage(checker, findings, has_snapshots):
     false_losses = FalseLossChecker(checker).list_false_findings(findings)
     views, expected_views = checker.actual_views, checker.expected_views
     return [
         *list_placement_problems(checker.surviving, views, expected_views, has_snapshots),
+        *list_unreported_departures(checker, findings),
         *(f"wrong {difference}" for difference in checker.list_wrong_contents()),
         *(f"unexplained {difference}" for difference in checker.classify_differences(findings)[None]),
         *(f"false finding: {format_finding(finding)}" for finding in false_losses),
@@ -64,12 +79,16 @@ class CrashedCluster:
         self.findings = []
         self.evidence = {}  # By title.
         self.statistics = {}  # For a batch's summary.
+        self.statistics["features"] = scenario.features
         scenario.log_event("replay")
         self.replay_time = time.time_ns()
         replay_without_dentry_check(self.cluster)
         self.stock_baseline = read_baseline(self.cluster)
         self.uncorrected_views = self.stock_baseline.views
         self.replayed_views = copy.deepcopy(self.uncorrected_views)
+        self.has_readers = "readers" in scenario.features
+        if self.has_readers:
+            self.replayed_access = read_unexpected_access(self.cluster, self.uncorrected_views)
         self.restarted_views, self.purged_inodes = {}, set()
         if len(self.replayed_views) > 1:
             self.cluster.flush_journals()
@@ -131,10 +150,17 @@ class CrashedCluster:
         self.findings = read_findings(self.cluster)
         self.scenario.log_event("all ranks are active")
 
-    def assert_usable(self):
+    def assert_usable(self, recover_again=True):
         stock_defects.remove_damage_entries(self.cluster, self.purged_inodes)
         # A second recovery would relink an inode that the MDS has purged although a snapshot needs it.
-        assert_usable(self.cluster, recover_again=not self.purged_inodes)
+        assert_usable(self.cluster, recover_again=recover_again and not self.purged_inodes)
+
+    def list_reader_problems(self, views):
+        if not self.has_readers:
+            return []
+        return list_reader_problems(
+            self.cluster, views, self.uncorrected_views, self.replayed_access, self.findings
+        )
 
     def lose_mds_map(self):
         """Adds the data pools that the new map lacks only when `plan` names them."""
@@ -198,6 +224,7 @@ class CrashedCluster:
         differences = list_view_differences(views, expected_views)
         checker = LossChecker(views, expected_views, self.original, self.original, set(), self.replay_time)
         problems = differences + losses + list_unconditional_problems(checker, self.findings)
+        problems += self.list_reader_problems(views)
         assert_no_problems(problems, "differences from replay and false findings")
         self.assert_usable()
 
@@ -244,8 +271,11 @@ class CrashedCluster:
             damage.delete_journal(self.cluster, 1)
             damage.delete_dirfrags(self.cluster, self.replayed_views[HEAD].tree["/r2"].inode)
             return [rank for rank in ranks if rank != 1]
+        has_complete_journals = "uneven trimming" in self.scenario.features and generator.random() < 0.6
         journal_ranks = [
-            rank for rank in ranks if random_damage.damage_journal(self.cluster, generator, rank)
+            rank
+            for rank in ranks
+            if has_complete_journals or random_damage.damage_journal(self.cluster, generator, rank)
         ]
         random_damage.damage_dirfrags(self.cluster, generator)
         random_damage.delete_data_objects(self.cluster, generator)
@@ -273,5 +303,23 @@ class CrashedCluster:
         classes = checker.classify_differences(self.findings)
         print("differences:", {name: len(differences) for name, differences in classes.items()})
         problems = list_problems_after_damage(checker, self.findings, self.scenario.options.has_snapshots)
-        assert_no_problems(problems, "problems after damage")
+        assert_no_problems(problems + self.list_reader_problems(views), "problems after damage")
+        if "use after damage" in self.scenario.features:
+            return self.check_use_after_damage(views)
         self.assert_usable()
+
+    def check_use_after_damage(self, views):
+        """A change of a snapshot counts unless the same use of a stock copy makes it too."""
+        cluster = self.cluster
+        problems = restore_from_listing(cluster, views[HEAD].tree, self.replayed_views[HEAD].tree)
+        assert_no_problems(problems, "wrongly restored attributes")
+        changes = change_head_and_compare_snapshots(cluster, views)
+        # The MDS can now store the backtrace of a snapshot's inode, which a second recovery would correct.
+        self.assert_usable(recover_again=False)
+        if changes:
+            self.restore_checkpoint()
+            self.start_control()
+            stock_changes = change_head_and_compare_snapshots(cluster, read_views(cluster))
+            print("changes of snapshots on a stock copy:", *stock_changes.values(), sep="\n  ")
+            problems = [changes[key] for key in changes.keys() - stock_changes.keys()]
+            assert_no_problems(sorted(problems), "changes of snapshots that a stock copy lacks")

@@ -4,12 +4,14 @@ import posixpath
 import re
 
 from harness.differences import list_unmatched_paths
+from harness.feature_workload import LEFTOVER_DATA
+from harness.surviving_records import has_leftover_data
 from harness.tree import find_paths, is_within
 from harness.views import HEAD, HEAD_SNAP_ID, get_location
 
 
 def has_data_in_first_object(contents):
-    return any(data for (_, _, index), data in contents.items() if index == 0)
+    return any(data and data != LEFTOVER_DATA for (_, _, index), data in contents.items() if index == 0)
 
 
 def is_in_subtree(ancestors, subtrees):
@@ -71,9 +73,19 @@ class FalseDoubtChecker:
         ancestors = [
             entry.inode for ancestor, entry in sorted(tree.items(), reverse=True) if is_within(path, ancestor)
         ]
-        if path not in find_paths(expected_tree, directory):
+        # So does one that a rename has taken from a peer, which keeps its dirfrags.
+        if path not in find_paths(expected_tree, directory) or self.is_renamed_by_peer(directory, ranks):
             ancestors = [directory]
         return not any(is_in_subtree(ancestors, self.evidence.subtrees[rank] or {}) for rank in intact_ranks)
+
+    def is_renamed_by_peer(self, directory, ranks):
+        original = self.checker.original
+        return any(
+            dentry.inode == directory and not dentry.version and dentry.source == f"journal {rank}"
+            for location in original.list_peer_destinations(directory)
+            for dentry in original.dentries[location]
+            for rank in ranks
+        )
 
     def has_missing_name(self, directory):
         actual, expected = self.checker.actual_views[HEAD], self.checker.expected_views[HEAD]
@@ -97,6 +109,8 @@ class FalseDoubtChecker:
             is_nonempty = any(copy.size for copy in copies) or evidence.has_data(inode)
             contents = (evidence.data_objects[inode, view.snap_id] for view in views.values())
             return is_nonempty and not all(map(has_data_in_first_object, contents))
+        if code == "data-unreferenced":
+            return has_leftover_data(evidence, inode)
         if code == "object-size-inferred":
             return not copies and not any(evidence.backtrace_layouts[inode].values())
         if code == "link-removed":

@@ -8,6 +8,7 @@ import stat
 from harness.differences import UNEXPECTED_NAME, compare_view
 from harness.surviving_records import (
     find_common_ownership,
+    has_grown_into_leftover,
     has_owner_only_permissions,
     is_inferred_entry,
     is_mode_withheld,
@@ -49,6 +50,8 @@ def list_guessed_access(evidence, views, findings, inodes_with_inferred_owner=()
             elif ownership in evidence.list_ownerships(entry.inode):
                 continue
             elif has_reported_restriction(evidence, findings, entry, view.snap_id):
+                continue
+            elif any(has_grown_into_leftover(evidence, finding, entry) for finding in findings):
                 continue
             elif view.snap_id == HEAD_SNAP_ID and entry.inode in inodes_with_inferred_owner:
                 if has_owner_only_permissions(entry):

@@ -12,6 +12,7 @@ from harness.differences import (
     UNEXPECTED_SNAPSHOT,
 )
 from harness.evidence import DELETED_DIRECTORY
+from harness.feature_workload import LEFTOVER_DATA
 from harness.tree import find_paths, is_within
 from harness.views import HEAD, HEAD_SNAP_ID
 
@@ -24,6 +25,7 @@ def has_owner_only_permissions(entry):
 def is_mode_withheld(finding, entry, former_mode, snap_id):
     """Returns whether `entry` lacks exactly its group and other bits, and `finding` has `former_mode`."""
     codes = ("descendant-override",) if entry.is_directory else ("inode-reused", "location-uncertain")
+    codes += ("possibly-deleted",)
     pattern = rf"mode {former_mode:04o} becomes \d+ in snapshots (\d+) to (\d+)"
     snap_ranges = re.findall(pattern, finding.get("detail", ""))
     if any(int(first) <= snap_id <= int(last) for first, last in snap_ranges):
@@ -33,6 +35,21 @@ def is_mode_withheld(finding, entry, former_mode, snap_id):
         and int(finding["inode"], 16) == entry.inode
         and entry.mode == former_mode & ~0o077
         and f"mode {former_mode:04o} becomes" in finding.get("detail", "")
+    )
+
+
+def has_leftover_data(evidence, inode):
+    return any(
+        data.endswith(LEFTOVER_DATA[-8:]) for data in evidence.data_objects[inode, HEAD_SNAP_ID].values()
+    )
+
+
+def has_grown_into_leftover(evidence, finding, entry):
+    """Returns whether `entry` is root's alone, with a finding, and has the bytes of a discarded file."""
+    return (
+        (finding["code"], int(finding["inode"], 16)) == ("inode-reused", entry.inode)
+        and (entry.uid, entry.gid, entry.mode) == (0, 0, 0o600)
+        and has_leftover_data(evidence, entry.inode)
     )
 
 

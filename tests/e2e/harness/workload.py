@@ -64,10 +64,12 @@ class Workload:
         self.filesystem.mkdir(self.choose_new_path("d"), 0o755)
 
     def rename_file(self):
-        self.rename_path(self.choose_existing_path("f"), self.choose_new_path("f"))
+        source = self.choose_existing_path("f")
+        self.rename_path(source, self.choose_destination(source, "f"))
 
     def rename_directory(self):
-        self.rename_path(self.choose_existing_path("d"), self.choose_new_path("d"))
+        source = self.choose_existing_path("d")
+        self.rename_path(source, self.choose_destination(source, "d"))
 
     def rename_path(self, source, destination):
         """After a failed rename, libcephfs 16.2.15 blocks forever on the next lookup of `destination`."""
@@ -98,7 +100,8 @@ class Workload:
                 raise
 
     def link_file(self):
-        self.filesystem.link(self.choose_regular_file(), self.choose_new_path("f"))
+        source = self.choose_regular_file()
+        self.filesystem.link(source, self.choose_destination(source, "f"))
 
     def make_symlink(self):
         self.filesystem.symlink(f"target{self.random.randrange(1000)}", self.choose_new_path("f"))
@@ -132,6 +135,10 @@ class Workload:
     def choose_new_path(self, prefix):
         name_count = DIRECTORY_NAME_COUNT if prefix == "d" else FILE_NAME_COUNT
         return f"{self.choose_directory()}/{prefix}{self.random.randrange(name_count)}"
+
+    def choose_destination(self, source, prefix):
+        """Returns a destination for a rename or link of `source`."""
+        return self.choose_new_path(prefix)
 
     def choose_existing_path(self, prefix):
         directory = self.choose_directory()
