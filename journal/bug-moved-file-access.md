@@ -14,6 +14,13 @@ protects only if a source has the same one.
 
 **Cost.** A flag marks the directories with an ACL or a differing `old_inode`. Their dentries are read when a comparison needs them, with a cache of 256; not measured.
 
-**Still open.** A directory that only the path of a cephx key hides counts as public. The planner would need the keys' capabilities, which the operator's key cannot read. It has an expected failure.
+**Undecidable.** A directory that only the path of a cephx key hides counts as public. A file is stored in `/shared`, its backtrace names `/private`, and a snapshot has both directories:
+
+1. It was moved, overwritten, and then in the snapshot. A key for `/shared` must not see it there.
+2. It was overwritten, in the snapshot, and then moved. That key must see it, with the new data.
+
+With the journal lost, both leave the same dentry, backtrace and object, and no clone. The entry stays, with `snapshot-entry-inferred`. Knowing the keys would not decide it, and the operator's key cannot read them.
+Clearing the group and other bits of each moved file's copy would close it for good in all earlier snapshots too, and would not stop root on that key's host.
+`test_snapshot_reports_a_file_that_may_have_left_the_path_of_a_key` runs both.
 
 **Test.** `test_moved_file_access.py`.

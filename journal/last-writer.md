@@ -159,7 +159,7 @@ directory, since every client of the pool can write that file's objects.
 
 **Not tried.** Leaving the file at its stored dentry, as a directory is. `resolve_inodes` vacates that dentry before the destination's pool is known.
 
-**Test.** `test_deep_scrubbed_move.py`. Its `scrubbed` case asserts the contents, and the finding with the claimed path.
+**Test.** `test_deep_scrubbed_move.py`. Its `scrubbed` case asserts the contents, and the finding with the claimed path. Its last test has the second history.
 
 ## A deep scrub hides an append
 

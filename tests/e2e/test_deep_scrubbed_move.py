@@ -10,7 +10,7 @@ from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
 from test_secondary_pool_claims import create_tree
 
 
-def recover_renamed_file(start_cluster, is_scrubbed):
+def recover_renamed_file(start_cluster, is_scrubbed, is_written_by_client=False):
     """Returns the cluster, and the recovered path of the file that was renamed to /results/output."""
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
     create_tree(cluster, uses_secondary_pool=True)
@@ -23,6 +23,9 @@ def recover_renamed_file(start_cluster, is_scrubbed):
         client.rename("/bulk/output", "/results/output")
         expected = client.snapshot_tree()["/results/output"]
     cluster.fail_flushed_filesystem()
+    if is_written_by_client:
+        pool, name = cluster.open_pool("bulk"), format_object_name(expected.inode)
+        pool.set_xattr(name, "parent", pool.get_xattr(name, "parent"))
     if is_scrubbed:
         deep_scrub_object(cluster, "bulk", format_object_name(expected.inode))
     damage.delete_objects(cluster, cluster.list_objects(cluster.metadata_pool))
@@ -47,6 +50,8 @@ def test_rename_after_a_metadata_backup_is_restored_or_reported(start_cluster, i
         assert path == "/results/output"
 
 
-def test_deep_scrubbed_file_keeps_its_new_name(start_cluster):
-    _, path = recover_renamed_file(start_cluster, is_scrubbed=True)
-    assert path == "/results/output", f"the renamed file is at {path}"
+def test_backtrace_of_a_client_puts_no_file_into_another_directory(start_cluster):
+    """A client of the pool writes the bytes that the MDS wrote above, and the scrub hides that."""
+    cluster, path = recover_renamed_file(start_cluster, is_scrubbed=True, is_written_by_client=True)
+    assert path.startswith("/lost+found/backtrace-untrusted/")
+    assert "/results/output" not in cluster.snapshot_tree()
