@@ -16,6 +16,6 @@ directory gives only the owner's bits if the backtrace predates the listing.
 its ctime is between its record's and the job's start, and is not its mtime.
 
 **Cost.** More stays closed or absent, with `update-lost` or `link-uncounted`: the links of a file that was written since the backup, and what is below a directory
-with a lost update that a user has changed since the repair. A listing does not show a lost change of an ancestor's ACL entries or location.
+with a lost update that a user has changed since the repair. A listing does not show a lost move of an ancestor.
 
 **Tests.** `test_restore_outdated_source.py`, `test_restore_lost_names.py`.

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <set>
 
 #include "restore/field_values.h"
 
@@ -71,6 +72,34 @@ void append_entries(std::string& text, const Entries& entries, std::string_view 
   }
 }
 
+// Who can search a directory.
+struct SearchRights {
+  explicit SearchRights(const Attributes& directory) : others((directory.permissions & S_IXOTH) != 0) {
+    const bool is_in_mask = (directory.permissions & S_IXGRP) != 0;
+    users[directory.uid] = (directory.permissions & S_IXUSR) != 0;
+    groups[directory.gid] = is_in_mask && directory.access_acl.empty();
+    for (const Entry& entry : cephfs::decode_acl_entries(directory.access_acl)) {
+      const bool can_search = is_in_mask && (entry.bits & 1) != 0;
+      if (entry.tag == kNamedUser) users.try_emplace(entry.id, can_search);
+      if (entry.tag == kOwningGroup) groups[directory.gid] |= can_search;
+      if (entry.tag == kNamedGroup) groups[entry.id] |= can_search;
+    }
+  }
+
+  bool can_search(uint32_t uid, std::initializer_list<uint32_t> gids) const {
+    if (users.contains(uid)) return users.at(uid);
+    std::optional<bool> result;
+    for (const uint32_t gid : gids) {
+      if (groups.contains(gid)) result = result.value_or(false) || groups.at(gid);
+    }
+    return result.value_or(others);
+  }
+
+  std::map<uint32_t, bool> users;
+  std::map<uint32_t, bool> groups;
+  bool others;
+};
+
 }  // namespace
 
 AclPair parse_acl_entries(const std::vector<std::string>& entries) {
@@ -112,6 +141,30 @@ std::string apply_permissions(std::string_view acl, uint32_t permissions) {
     if (const int shift = get_mode_shift(entry, entries); shift >= 0) entry.bits = (permissions >> shift) & 7;
   }
   return cephfs::encode_acl_entries(entries);
+}
+
+bool can_more_users_search(const Attributes& current, const Attributes& reference) {
+  if (current.has_same_access(reference)) return false;
+  const SearchRights current_rights(current);
+  const SearchRights reference_rights(reference);
+  std::set<uint32_t> uids{kNoId};
+  std::set<uint32_t> gids{kNoId};
+  for (const SearchRights* rights : {&current_rights, &reference_rights}) {
+    for (const auto& [uid, can_search] : rights->users) uids.insert(uid);
+    for (const auto& [gid, can_search] : rights->groups) gids.insert(gid);
+  }
+  uids.erase(0);
+  // Two groups suffice: one that `current` permits, and one that `reference` denies.
+  for (const uint32_t uid : uids) {
+    for (const uint32_t first_gid : gids) {
+      for (const uint32_t second_gid : gids) {
+        if (current_rights.can_search(uid, {first_gid, second_gid}) &&
+            !reference_rights.can_search(uid, {first_gid, second_gid}))
+          return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace nsrebuild::restore

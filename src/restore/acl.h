@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cephfs/acl.h"
+#include "restore/attributes.h"
 
 namespace nsrebuild::restore {
 
@@ -29,5 +30,9 @@ std::string format_acl_entries(std::string_view access_acl, uint32_t permissions
 
 // Returns `acl` as chmod to `permissions` leaves it.
 std::string apply_permissions(std::string_view acl, uint32_t permissions);
+
+// Whether, with some group memberships, a user other than root can search a directory with the attributes
+// `current`, but not one with `reference`.
+bool can_more_users_search(const Attributes& current, const Attributes& reference);
 
 }  // namespace nsrebuild::restore

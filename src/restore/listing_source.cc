@@ -16,6 +16,7 @@
 #include "restore/acl.h"
 #include "restore/acl_traces.h"
 #include "restore/attribute_source.h"
+#include "restore/listed_ancestors.h"
 #include "restore/listing_reader.h"
 #include "restore/repair_evidence.h"
 
@@ -147,7 +148,7 @@ class LineMatcher {
   }
 
   // Of the surviving directories above the lost inodes.
-  const std::map<uint64_t, uint32_t>& get_ancestor_permissions() const { return ancestor_permissions_; }
+  const std::map<uint64_t, ListedDirectory>& get_listed_ancestors() const { return listed_ancestors_; }
 
  private:
   // Returns an empty path if `path` is outside `prefix`.
@@ -156,17 +157,10 @@ class LineMatcher {
     return prefix == "/" ? path : path == prefix ? "/" : path.substr(prefix.size());
   }
 
-  // The names of its owner and in its ACL need not resolve, so only getfacl's unnamed entries count.
   void note_ancestor(const ListingEntry& entry) {
     const auto found = surviving_ancestors_.find(remove_prefix(entry.path, prefix_));
     if (found == surviving_ancestors_.end() || entry.inode.value_or(found->second) != found->second) return;
-    uint32_t permissions = entry.mode.permissions;
-    if (!entry.has_mode) {
-      std::vector<std::string> unnamed = entry.acl_entries.value();
-      std::erase_if(unnamed, [](const std::string& text) { return text.find("::") == std::string::npos; });
-      permissions = parse_acl_entries(unnamed).permissions;
-    }
-    ancestor_permissions_[found->second] = permissions;
+    listed_ancestors_[found->second] = parse_listed_directory(entry);
   }
 
   const LostInode* find_by_path(std::string_view path, std::string_view prefix) const {
@@ -197,7 +191,7 @@ class LineMatcher {
   Decisions& decisions_;
   std::unordered_map<std::string_view, const LostInode*> inodes_by_path_;
   std::unordered_map<std::string_view, uint64_t> surviving_ancestors_;
-  std::map<uint64_t, uint32_t> ancestor_permissions_;
+  std::map<uint64_t, ListedDirectory> listed_ancestors_;
   std::map<uint64_t, Match> matches_;
   std::string likely_prefix_;
   bool has_foreign_line_ = false;
@@ -226,25 +220,6 @@ std::set<uint64_t> find_moved_inodes(const std::vector<Match>& matches, const jo
     }
   });
   return moved;
-}
-
-// Returns the directories that more users can search than in the listing, so that a lost journal may have had
-// their chmod. One whose ctime is between the listing and the job has changed since, and is not outdated.
-std::set<uint64_t> find_outdated_directories(const std::map<uint64_t, uint32_t>& listed_permissions,
-                                             int64_t listing_time_ns, int64_t job_start_time_ns,
-                                             const ParallelMds& mds) {
-  const std::vector<std::pair<uint64_t, uint32_t>> listed(listed_permissions.begin(),
-                                                          listed_permissions.end());
-  std::vector<uint64_t> outdated(listed.size());
-  mds.for_each_index(listed.size(), [&](size_t index) {
-    const auto [inode, permissions] = listed[index];
-    const std::optional<store::MdsInode> directory = mds.client.open_inode(inode);
-    const InodeStatus status = directory ? directory->read_status(StatusFields::kAll) : InodeStatus{};
-    if ((status.mode & ~permissions & (S_IXGRP | S_IXOTH)) != 0 &&
-        (status.ctime_ns <= listing_time_ns || status.ctime_ns >= job_start_time_ns))
-      outdated[index] = inode;
-  });
-  return {outdated.begin(), outdated.end()};
 }
 
 class MatchChecker {
@@ -414,7 +389,7 @@ class ListingSource : public AttributeSource {
     std::vector<Match> matches = matcher.take_matches();
     const int64_t job_start_time_ns = job::read_start_time_ns(job_).value_or(0);
     const std::set<uint64_t> outdated =
-        find_outdated_directories(matcher.get_ancestor_permissions(), time_ns_, job_start_time_ns, mds);
+        find_outdated_directories(matcher.get_listed_ancestors(), time_ns_, job_start_time_ns, mds);
     const bool shows_repair = time_ns_ > job_start_time_ns && is_of_repaired_tree(matches);
     std::erase_if(matches, [&](const Match& match) {
       if (!match.lost->accepts_proposal(/*is_guess=*/false)) return true;

@@ -13,6 +13,7 @@ from harness.restore import (
     lose_journal,
     restore_attributes,
     write_listing,
+    write_listing_with_acls,
 )
 
 ALICE, BOB, GROUP = 1001, 1002, 2001
@@ -93,6 +94,30 @@ def test_file_stays_closed_until_the_lost_chmod_of_its_ancestor_is_redone(cluste
     with cluster.mount_client() as client:
         client.chmod("/public", 0o700)
     assert restore_attributes(cluster, "--backup", "latest")[0] == {"/public/project/old"}
+
+
+@pytest.mark.parametrize("change", ["acl", "group", "owner", "wider acl"])
+def test_listing_opens_nothing_below_a_directory_that_admits_other_users(cluster, change):
+    """The directory's mode is the same in the listing and in the repaired tree."""
+    uid, gid = BOB if change == "owner" else ALICE, BOB if change == "group" else GROUP
+    with cluster.mount_client() as client:
+        entries = [("/team/", uid, gid, 0o750), ("/team/d/", ALICE, GROUP, 0o755)]
+        client.call_function(create_entries, [*entries, ("/team/d/file", ALICE, GROUP, 0o644)])
+        if change == "acl":
+            client.setxattr("/team", ACCESS_ACL, encode_acl(7, 5, 0, (NAMED_USER, 5, BOB)), 0)
+        cluster.flush_journals()
+        client.chown("/team", ALICE, GROUP)
+        if change.endswith("acl"):
+            client.setxattr("/team", ACCESS_ACL, encode_acl(7, 5, 0, (NAMED_USER, 5, BOB + 1)), 0)
+        write_secret(client, "/team/d/file")
+        client.sync_fs()
+    assert list_exposed_paths(cluster) == []
+    tree = cluster.snapshot_tree()
+    listing_path = write_listing_with_acls(cluster.directory / "listing.csv", tree)
+    lose_journal(cluster, tree["/team/d"].inode)
+    reasons = restore_attributes(cluster, "--listing", listing_path)[1]
+    assert list_exposed_paths(cluster) == []
+    assert reasons == ({} if change == "wider acl" else {"/team/d/file": "update-lost"})
 
 
 def restore_links(cluster, change_links, lost_directories):

@@ -11,7 +11,7 @@ from harness import damage
 from harness.access_model import ACCESS_ACL, NAMED_USER, encode_acl, list_rights
 from harness.faults import SHIM_ENVIRONMENT, is_stopped
 from harness.process import wait_until
-from harness.restore import COMMAND, create_entries, get_ownership, write_rows
+from harness.restore import COMMAND, create_entries, get_ownership, write_listing_with_acls
 
 GROUP = 2001
 UIDS = (1001, 1002, 1003)
@@ -97,18 +97,6 @@ def back_up_under_load(cluster, generator):
         client.call_function(add_files, "load", 8)
     assert process.wait(timeout=300) == 0, process.log_path.read_text()
     return tree
-
-
-def write_listing_with_acls(path, tree):
-    """The only named entry of an ACL is a user's."""
-    rows = []
-    for name, entry in tree.items():
-        acl = ""
-        if value := entry.xattrs.get(ACCESS_ACL):
-            acl = f"u::rwx,u:{int.from_bytes(value[16:20], 'little')}:r-x,g::---,m::r-x,o::---"
-        fields = (entry.inode, name, entry.uid, entry.gid, f"{entry.file_type | entry.mode:o}", acl)
-        rows.append(dict(zip(("inode", "path", "owner", "group", "mode", "acl"), fields)))
-    return write_rows(path, rows)
 
 
 def damage_and_recover(cluster, generator, tree, is_flushed):

@@ -37,6 +37,15 @@ def apply_mode_to_xattrs(xattrs, mode):
     return xattrs | {ACCESS_ACL: acl[:4] + b"".join(entries)}
 
 
+def format_acl(value):
+    """Returns the entries of an ACL's xattr as setfacl accepts them."""
+    kinds = {OWNER: "u", NAMED_USER: "u", OWNING_GROUP: "g", NAMED_GROUP: "g", MASK: "m", OTHER: "o"}
+    return ",".join(
+        f"{kinds[tag]}:{number if tag in (NAMED_USER, NAMED_GROUP) else ''}:{stat.filemode(bits)[-3:]}"
+        for tag, bits, number in struct.iter_unpack("<HHI", value[4:])
+    )
+
+
 def is_permitted(entry, uid, gids, requested_bits):
     if uid == entry.uid:
         return (entry.mode >> 6) & requested_bits == requested_bits

@@ -7,6 +7,7 @@ import posixpath
 import time
 
 from harness import damage
+from harness.access_model import ACCESS_ACL, format_acl
 from harness.process import wait_for_later_second
 
 COMMAND = "restore-attributes"
@@ -87,4 +88,13 @@ def write_listing(path, tree, has_inodes=True):
         | ({"inode": entry.inode} if has_inodes else {})
         for name, entry in tree.items()
     ]
+    return write_rows(path, rows)
+
+
+def write_listing_with_acls(path, tree):
+    rows = []
+    for name, entry in tree.items():
+        fields = (entry.inode, name, entry.uid, entry.gid, f"{entry.file_type | entry.mode:o}")
+        acl = format_acl(entry.xattrs.get(ACCESS_ACL, b""))
+        rows.append(dict(zip(("inode", "path", "owner", "group", "mode", "acl"), (*fields, acl))))
     return write_rows(path, rows)
