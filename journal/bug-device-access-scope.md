@@ -1,15 +1,24 @@
-# Device access also exposes the OSDs' keys and the server's other files
+# Device access also exposed the server's other files, and exposes the OSDs' keys
 
-**Found by** a review of the manual's limits, by a model. **It is open.**
+**Found by** a review of the manual's limits, by a model.
 
-**Cause.** The agent finds its OSDs through their data directories, which also hold their keys and belong to the user `ceph`. So it runs as that user, or with `CAP_DAC_READ_SEARCH`.
+**How it showed.** A container of `agent-spec --device-access` could read every file of the user `ceph` below `/var/lib/ceph` or `/var/lib/rook`, which includes a monitor's store
+with all keys. The systemd unit had `CAP_DAC_READ_SEARCH`, and so read any file, and the root filesystem's device.
 
-**Considered, and not built.**
+**Cause.** The agent found its OSDs only through their data directories.
 
-| Option | Why not |
-|---|---|
-| Hide the other directories from the unit or container | One specification serves all servers, so it must allow every block device, including that of the root filesystem |
-| Name each device | Their numbers differ on each server, and change with a replaced disk |
-| A privileged helper that passes the open devices to the agent | It would work, but is a second service |
+**Fix.** A process that finds no such directory reads the labels of the devices in `/dev`, which have the cluster, the OSD and the role. ceph-volume gives those devices, and no other, to
+`ceph:ceph`. So the containers mount only `/dev`, and the unit has the group `ceph` instead of the capability. An earlier entry had rejected this, because one specification cannot name the devices of all servers. It
+had overlooked that their owner already selects them.
 
-**Tests.** `test_agent_spec.py` runs the commands of both `--device-access` specifications with the user and mounts that they declare, on a regular file as the device. An expected failure there reads an OSD's key.
+**Cost.** One read of 4 KiB for each device. A server without the group `ceph` needs the container. An OSD on a Rook volume claim whose device has that owner only in its own directory is read through librados.
+Neither systemd nor a container engine has run these specifications.
+
+**Tests.** `test_agent_spec.py` runs both containers' commands with their declared user and mounts, on a regular file in a stand-in for `/dev`. `test_device_path.py` uses the unit's group. `OsdDiscoveryTest`.
+
+## Open: the OSD's own key
+
+No grant of a device can withhold it. ceph-volume passes the key to `ceph-osd --mkfs`, which stores it as `osd_key` in the label, so that the data directory can be a tmpfs. The label is the device's first block, and Linux grants only
+whole devices. The expected failure in `test_agent_spec.py` makes an OSD in that way, and finds the key in the first 4 KiB.
+
+A device-mapper target without that block would hide it, but it changes every server during an incident, and Ceph 19 keeps further copies of the label. A helper that passes on only decoded records would still run with that access itself.

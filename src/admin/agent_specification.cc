@@ -87,12 +87,9 @@ void add_device_access(Json& pod) {
   Json& container = pod["containers"].front();
   container["securityContext"].erase("allowPrivilegeEscalation");  // It would contradict `privileged`.
   container["securityContext"]["privileged"] = true;
-  const auto mount_host_path = [&](const char* name, const char* path, bool is_read_only) {
-    pod["volumes"].push_back({{"name", name}, {"hostPath", {{"path", path}}}});
-    container["volumeMounts"].push_back({{"name", name}, {"mountPath", path}, {"readOnly", is_read_only}});
-  };
-  mount_host_path("devices", "/dev", false);  // The container runtime mounts /dev/termination-log below it.
-  mount_host_path("osds", "/var/lib/rook", true);
+  // It is writable, because the container runtime mounts /dev/termination-log below it.
+  pod["volumes"].push_back({{"name", "devices"}, {"hostPath", {{"path", "/dev"}}}});
+  container["volumeMounts"].push_back({{"name", "devices"}, {"mountPath", "/dev"}});
 }
 
 // The affinity keeps the key off nodes without an OSD. Storage nodes often have a taint.
@@ -139,7 +136,7 @@ Json make_cephadm_specification(const AgentDeployment& deployment) {
         {"volume_mounts", {{"etc", fmt::format("{}:ro,z", kMountPath)}}}}}};
   if (deployment.has_device_access) {
     service["spec"]["privileged"] = true;
-    service["spec"]["volume_mounts"].update({{"/dev", "/dev"}, {"/var/lib/ceph", "/var/lib/ceph:ro"}});
+    service["spec"]["volume_mounts"]["/dev"] = "/dev";
   }
   return service;
 }

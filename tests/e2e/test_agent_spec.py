@@ -9,6 +9,7 @@ import os
 import re
 import shlex
 import signal
+import uuid
 
 import kubernetes.client
 import pytest
@@ -26,6 +27,9 @@ from test_runbook import SOURCE_DIRECTORY, configure_keyrings, run_section
 EXIT_USAGE = 2
 CEPH_USER_ID = 167
 IMAGE = "registry.example/nsrebuild:1"
+SECRET = "the key of a monitor"
+# The first one is root's device.
+SECRET_PATHS = ("dev/sda", "var/lib/ceph/keyring", "var/lib/rook/keyring")
 SCALAR_TYPES = {"str": str, "int": int, "bool": bool, "object": object}
 
 
@@ -87,7 +91,7 @@ def parse_cephadm_container(text):
         files={path.removeprefix(f"{directory}/"): text for path, text in service.files.items()},
         file_owner=(service.uid, service.gid),
         file_mode=0o600,
-        osd_mount_path=host_mounts.get("/var/lib/ceph", "").removesuffix(":ro"),
+        host_paths=list(host_mounts),
     )
 
 
@@ -114,7 +118,7 @@ def parse_kubernetes_container(text):
         files=secret["stringData"],
         file_owner=(0, rights["fsGroup"]),
         file_mode=volume["secret"]["defaultMode"],
-        osd_mount_path=next((item["mountPath"] for item in host_mounts if item["readOnly"]), ""),
+        host_paths=[item["mountPath"] for item in host_mounts],
     )
 
 
@@ -146,31 +150,34 @@ def test_container_serves_a_recovery(cluster, tmp_path, format_name, consumers, 
     assert_trees_equal(assert_usable(cluster), expected, DATA_FIELDS)
 
 
-def create_osd_volume(cluster, osd_directory):
-    """Returns a stand-in for the host's /var/lib/ceph or /var/lib/rook, with one OSD."""
-    volume = cluster.directory / "osd-volume"
-    directory = volume / osd_directory
-    directory.mkdir(mode=0o700, parents=True)
-    for name in ("ceph_fsid", "whoami", "block"):
-        os.link((cluster.directory / "osd.0" / name).resolve(), directory / name)
-    (directory / "keyring").write_text("the key of osd.0")
-    for path in (directory, *directory.iterdir()):
-        os.chown(path, CEPH_USER_ID, CEPH_USER_ID)
-        path.chmod(0o700 if path.is_dir() else 0o600)
-    return volume
+def create_host_root(cluster):
+    """Returns a stand-in for the root of a server with osd.0, with the owners that Ceph's tools set."""
+    root = cluster.directory / "host"
+    for path in (root / "dev", root / "var/lib/ceph", root / "var/lib/rook"):
+        path.mkdir(parents=True)
+        path.chmod(0o755)
+    os.link((cluster.directory / "osd.0/block").resolve(), root / "dev/dm-0")
+    for path in SECRET_PATHS:
+        (root / path).write_text(SECRET)
+        (root / path).chmod(0o600)
+    for path in ("dev/dm-0", *SECRET_PATHS[1:]):
+        os.chown(root / path, CEPH_USER_ID, CEPH_USER_ID)
+    return root
 
 
 def prepare_device_container(cluster, format_name):
-    """Returns the container, its OSD volume, and the OSD's directory in it."""
     run_section(cluster, "Create the keys")
     options = ("--format", format_name, "--image", IMAGE, "--threads", 2, "--device-access")
-    text = cluster.run_nsrebuild("agent-spec", *options).stdout
-    cluster_id = (cluster.directory / "osd.0/ceph_fsid").read_text().strip()
-    if format_name == "cephadm":
-        container, directory = parse_cephadm_container(text), f"{cluster_id}/osd.0"
-    else:
-        container, directory = parse_kubernetes_container(text), f"rook-ceph/{cluster_id}_0"
-    return container, create_osd_volume(cluster, directory), f"{container.osd_mount_path}/{directory}"
+    parse_container = parse_cephadm_container if format_name == "cephadm" else parse_kubernetes_container
+    return parse_container(cluster.run_nsrebuild("agent-spec", *options).stdout)
+
+
+def read_in_container(container, directory, host_root, paths):
+    """Returns the first 4 KiB of each file that the container can read."""
+    container = dataclasses.replace(container, command=["head", "--bytes=4096", *paths])
+    with run_container(container, directory, host_root) as process:
+        process.wait(timeout=120)
+    return process.log_path.read_text(errors="replace")
 
 
 @needs_root
@@ -178,8 +185,8 @@ def prepare_device_container(cluster, format_name):
 def test_container_with_device_access_reads_the_devices(cluster, tmp_path, format_name):
     """The command itself has no device access. The OSD's device is a regular file."""
     expected = create_damaged_filesystem(cluster)
-    container, volume, _ = prepare_device_container(cluster, format_name)
-    with run_container(container, tmp_path, volume) as agent:
+    container = prepare_device_container(cluster, format_name)
+    with run_container(container, tmp_path, create_host_root(cluster)) as agent:
         wait_until(lambda: agent.poll() is not None or "is ready" in agent.log_path.read_text(), "it starts")
         assert agent.poll() is None, agent.log_path.read_text()
         cluster.recover_filesystem("--id", "nsrebuild", "--scan-path", "device")
@@ -188,14 +195,28 @@ def test_container_with_device_access_reads_the_devices(cluster, tmp_path, forma
 
 
 @needs_root
+@pytest.mark.parametrize("format_name", ["cephadm", "kubernetes"])
+def test_container_with_device_access_reads_no_other_file_of_the_server(cluster, tmp_path, format_name):
+    container = prepare_device_container(cluster, format_name)
+    paths = [f"/{path}" for path in ("dev/dm-0", *SECRET_PATHS)]
+    output = read_in_container(container, tmp_path, create_host_root(cluster), paths)
+    assert "bluestore block device" in output and SECRET not in output
+
+
+@needs_root
 def test_container_with_device_access_cannot_read_the_key_of_an_osd(cluster, tmp_path):
-    container, volume, directory = prepare_device_container(cluster, "cephadm")
-    container = dataclasses.replace(container, command=["cat", f"{directory}/whoami", f"{directory}/keyring"])
-    with run_container(container, tmp_path, volume) as process:
-        process.wait(timeout=120)
-    output = process.log_path.read_text()
-    assert output.startswith("0")
-    assert "the key of osd.0" not in output, "the container has read the OSD's key"
+    """ceph-volume passes the key to --mkfs in the same way."""
+    host_root, directory = create_host_root(cluster), cluster.directory / "new-osd"
+    directory.mkdir()
+    key = cluster.run_tool("ceph-authtool", "--gen-print-key").stdout.strip()
+    options = ("--id", 1, "--osd-data", directory, "--osd-uuid", uuid.uuid4(), "--no-mon-config")
+    cluster.run_tool("ceph-osd", "--mkfs", "--keyfile", "-", *options, stdin_text=key)
+    os.link(directory / "block", host_root / "dev/dm-1")
+    os.chown(host_root / "dev/dm-1", CEPH_USER_ID, CEPH_USER_ID)
+    container = prepare_device_container(cluster, "cephadm")
+    output = read_in_container(container, tmp_path, host_root, ["/dev/dm-1"])
+    assert "bluestore block device" in output
+    assert key not in output, "the container has read the OSD's key"
 
 
 def test_options_reach_the_specification(cluster, tmp_path):
@@ -226,7 +247,7 @@ def test_options_reach_the_specification(cluster, tmp_path):
     service = ServiceSpec.from_json(yaml.safe_load(text))
     service.validate()
     assert service.privileged and "--user=167:167" in service.args
-    assert {"/dev": "/dev", "/var/lib/ceph": "/var/lib/ceph:ro"}.items() < service.volume_mounts.items()
+    assert service.volume_mounts["/dev"] == "/dev"
 
     text = cluster.run_nsrebuild("agent-spec", "--format", "kubernetes", *options).stdout
     _, daemon_set = json.loads(text)["items"]
@@ -237,7 +258,7 @@ def test_options_reach_the_specification(cluster, tmp_path):
     assert rights["privileged"] and rights.get("allowPrivilegeEscalation", True), "the API refuses false"
     host_paths = {volume["name"]: volume["hostPath"]["path"] for volume in pod["volumes"][1:]}
     assert host_paths == {mount["name"]: mount["mountPath"] for mount in container["volumeMounts"][1:]}
-    assert set(host_paths.values()) == {"/dev", "/var/lib/rook"}
+    assert set(host_paths.values()) == {"/dev"}
 
 
 def test_refusal_prints_no_specification(cluster):

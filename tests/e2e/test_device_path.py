@@ -1,5 +1,6 @@
 """`auto` reads the devices of running OSDs, and takes the next path wherever it has a doubt."""
 
+import grp
 import os
 import re
 import select
@@ -12,8 +13,6 @@ import pytest
 from harness import faults
 from harness.process import E2E_DIRECTORY, NSREBUILD, run_program, wait_until
 from harness.scan_paths import CLASS_CONF, IS_CLASS_SUPPORTED, PlanResult
-
-NOBODY_ID = 65534
 
 
 @pytest.fixture
@@ -102,24 +101,25 @@ def test_default_reads_only_the_current_devices_of_each_primary(cluster, tmp_pat
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a device to another user")
-def test_unprivileged_process_needs_the_capability_of_the_systemd_unit(cluster):
-    for path in cluster.directory.glob("osd.*/block"):
-        os.chown(path, NOBODY_ID, NOBODY_ID)
-        path.chmod(0o660)
+def test_unprivileged_process_needs_the_group_of_the_systemd_unit(cluster):
     drop_in = (E2E_DIRECTORY.parents[1] / "packaging/device-access.conf").read_text()
-    capability = re.search(r"^AmbientCapabilities=CAP_(\w+)$", drop_in, re.MULTILINE)[1].lower()
+    assert "Capabilit" not in drop_in
+    group_id = grp.getgrnam(re.search(r"^SupplementaryGroups=(\w+)$", drop_in, re.MULTILINE)[1]).gr_gid
+    for path in cluster.directory.glob("osd.*/block"):
+        shutil.chown(path, "ceph", "ceph")
+        path.chmod(0o660)
 
-    def run_plan(capabilities):
+    def run_plan(group_option):
         command = (NSREBUILD, "plan", "--fs", cluster.filesystem_name, "--restart")
-        result = cluster.run_tool("setpriv", "--inh-caps=-all", f"--bounding-set={capabilities}", *command)
+        result = cluster.run_tool("setpriv", "--inh-caps=-all", "--bounding-set=-all", group_option, *command)
         assert "warning" not in result.stderr.lower()
         job = cluster.query_nsrebuild("status")
         assert (job["plan"], cluster.read_audit_log()) == cluster.expected[1:]
         return job
 
-    job = run_plan("-all")
+    job = run_plan("--clear-groups")
     assert job["device_fallback_counts"] == {"no_access": job["scan"]["listed_object_count"]}
-    job = run_plan(f"-all,+{capability}")
+    job = run_plan(f"--groups={group_id}")
     assert not job["device_fallback_counts"] and job["scan"]["device_decoded_object_count"] > 0
 
 

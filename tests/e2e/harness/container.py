@@ -14,19 +14,23 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a mou
 # The image is a read-only view of this host's root, with nsrebuild in /usr/local/bin. In a chroot, the
 # propagation of / cannot be changed, so each bind mount is made private before another one is put below it.
 START_SCRIPT = """
-root=$1 program=$2 volume=$3 mount_path=$4 osd_volume=$5 osd_mount_path=$6; shift 6
+root=$1 program=$2 volume=$3 mount_path=$4 host_root=$5 host_paths=$6; shift 6
 mount --bind --make-private "$root" "$root"
 mount --bind --make-private / "$root"
 mount -t proc proc "$root/proc"
-mount --rbind --make-rprivate /dev "$root/dev"
+mount -t tmpfs -o mode=755 tmpfs "$root/var/lib"
+mount -t tmpfs -o mode=755 tmpfs "$root/dev"
+for path in $host_paths; do
+  mkdir -p "$root$path"
+  mount --bind --make-private "$host_root$path" "$root$path"
+done
+for name in null urandom; do
+  touch "$root/dev/$name"
+  mount --bind "/dev/$name" "$root/dev/$name"
+done
 mount -t tmpfs -o mode=755 tmpfs "$root/usr/local/bin"
 install -m 755 "$program" "$root/usr/local/bin"
 mount --bind -o ro "$volume" "$root$mount_path"
-if [ -n "$osd_volume" ]; then
-  mount -t tmpfs -o mode=755 tmpfs "$root$(dirname "$osd_mount_path")"
-  mkdir "$root$osd_mount_path"
-  mount --bind -o ro "$osd_volume" "$root$osd_mount_path"
-fi
 mount -o remount,bind,ro "$root"
 exec chroot "$root" "$@"
 """
@@ -44,12 +48,15 @@ class Container:
     files: dict  # The volume's contents, by name.
     file_owner: tuple  # The user id and the group id.
     file_mode: int
-    osd_mount_path: str = ""  # Where it has the host's OSD directories, read-only.
+    host_paths: list  # The directories that it has from the host.
 
 
 @contextlib.contextmanager
-def run_container(container, directory, osd_volume=""):
-    """Yields a Popen, whose output goes to its `log_path`. It uses this process's network."""
+def run_container(container, directory, host_root=""):
+    """Yields a Popen, whose output goes to its `log_path`. It uses this process's network.
+
+    `host_root` is a stand-in for the host's root directory.
+    """
     root, volume, log_path = directory / "root", directory / "volume", directory / "container.log"
     root.mkdir()
     volume.mkdir()
@@ -63,7 +70,7 @@ def run_container(container, directory, osd_volume=""):
     with log_path.open("wb") as log_file:
         process = subprocess.Popen(
             ["unshare", "--mount", "--propagation=unchanged", "sh", "-ec", START_SCRIPT, "sh", root]
-            + [NSREBUILD, volume, container.mount_path, osd_volume, container.osd_mount_path]
+            + [NSREBUILD, volume, container.mount_path, host_root, " ".join(container.host_paths)]
             + ["setpriv", *rights, *container.command],
             env={"PATH": "/usr/local/bin:/usr/sbin:/usr/bin", **container.environment},
             stdin=subprocess.DEVNULL,
