@@ -15,5 +15,4 @@
 
 **Tests.** `test_restore_lost_names.py`, `test_restore_false_success.py`, `test_restore_full_pool.py`.
 
-**Open.** An inode that was renamed and written since the backup looks like a new one with a reused number, so it stays closed. An entry that moves during a backup can be
-missing from it. A recreated name that a second journal loss removes is not made again.
+**Open.** A recreated name that a second journal loss removes is not made again. See also [renamed inodes](bug-backup-of-moved-inode.md).

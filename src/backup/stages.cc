@@ -22,7 +22,8 @@ constexpr uint32_t kMaxCoverageRoundCount = 4;
 void complete_directories(engine::StageRunner& runner, const evidence::Settings& settings,
                           JournalPasses& journals, Manifest& manifest) {
   for (uint32_t index = 0; index < kMaxCoverageRoundCount; ++index) {
-    if (index > 0) journals.read_journals();
+    // An MDS can store the source of a move before its target, so only a later journal has that inode.
+    journals.read_journals();
     engine::StageSpec stage = make_repeated_stage(kCheckCoverageStage, index);
     stage.parameters = serialize(settings.metadata_pool);
     stage.inputs = {kCoverageDataset, evidence::kEvidenceDataset};

@@ -63,6 +63,21 @@ def test_merge_during_a_backup_omits_no_entry(cluster):
     assert cluster.query_nsrebuild("backup", "--list")["backups"][-1]["inode_count"] == expected_count
 
 
+def test_move_whose_source_is_stored_first_omits_no_entry(cluster):
+    with cluster.mount_client() as client:
+        entries = [(path, ALICE, GROUP, 0o755) for path in ("/source/", "/target/", "/source/moved")]
+        client.call_function(create_entries, entries)
+        cluster.flush_journals()
+        process = start_until_logged(cluster, "stage list_journals_2", "backup")
+        client.rename("/source/moved", "/target/moved")
+        client.write_file("/source/new")
+        client.sync_fs()
+    cluster.run_mds_command(0, "flush_path", path="/source/new")
+    resume_until_exit(process)
+    lose_dirfrags(cluster, ["/target"])
+    assert restore_attributes(cluster, "--backup", "latest") == ({"/target/moved"}, {})
+
+
 def create_files(filesystem):
     for index in range(FILE_COUNT):
         filesystem.write_file(f"/d/f{index}")
