@@ -20,6 +20,19 @@ The directory's change attribute was rejected for the last one: a fragmented dir
 
 ## Open: a chmod between the check and the request
 
-No request of the MDS protocol changes an inode on a condition. Caps do not help, since libcephfs releases them between two calls and has no call that holds them, and its delegations
-end at the holder's own setattr. The change attribute would show the race only after the other value is gone. A change that adds only xattrs or an mtime no longer sends the
-owner and mode. `test_chown_between_the_check_and_the_request_is_kept` is an expected failure.
+The xattrs were set between the two, with one request each. The inode is now checked again after them, which costs at most one request
+(`test_chown_while_the_xattrs_are_restored_is_kept`). A change that adds only xattrs or an mtime sends no owner and mode. The window that remains is one request long, unless the command is paused.
+
+No request of the MDS protocol changes an inode on a condition, so only caps could close it, and only a delegation makes libcephfs keep caps between two calls. An attempt on Ceph 16.2.15 took a delegation, let another client
+start `chmod 400`, and then sent `chmod 644`:
+
+| Inode and delegation | Other client | Own request | Final mode |
+|---|---|---|---|
+| File, read | none | recalls its own delegation, and waits for it | 644 |
+| File, read | waits | waits behind it | **644** |
+| File, write | none | applied locally | 644 |
+| File, write | waits | waits behind it | **644** |
+| Directory | | `ceph_ll_open` does not return | |
+
+A delegation delays the other request, but the MDS has queued it by then, and it revokes the exclusive cap at once. Ours follows it, and no call withdraws a request. Checking for the recall first only moves the window.
+The change attribute shows the race only after the other value is gone. `test_chown_between_the_check_and_the_request_is_kept` is an expected failure.

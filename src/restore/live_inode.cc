@@ -157,10 +157,15 @@ std::optional<Reason> apply_change(const LostInode& lost, const store::MdsClient
   }
   Attributes planned = change.planned;
   if (status.mtime_ns != change.prior.mtime_ns) planned.mtime_ns.reset();
-  spdlog::debug("inode {:#x} is unchanged", lost.inode);
   change_xattrs(*inode, change.prior, planned);
+  spdlog::debug("changed the xattrs of inode {:#x}", lost.inode);
   // A change of only the xattrs must not overwrite a concurrent chmod.
   if (!planned.has_same_access(current)) {
+    // Each xattr has taken a request, during which other clients could change the inode.
+    if ((!change.prior.xattrs.empty() || !planned.xattrs.empty()) &&
+        !read_attributes(*inode, inode->read_status(StatusFields::kOwnership)).has_same_access(current))
+      return Reason::kChanged;
+    spdlog::debug("inode {:#x} is unchanged", lost.inode);
     set_access(*inode, current, planned);
   } else if (planned.mtime_ns) {
     inode->set_mtime(*planned.mtime_ns);
