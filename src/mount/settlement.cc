@@ -1,7 +1,9 @@
 #include "mount/settlement.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include "engine/concurrency.h"
 #include "job/control.h"
 #include "job/staleness.h"
 #include "mount/fragment_split.h"
@@ -12,6 +14,11 @@
 
 namespace nsrebuild::mount {
 namespace {
+
+// Of the encoded orphans that one write moves to a stray directory.
+constexpr size_t kOrphanBatchBytes = 512 << 10;
+constexpr uint64_t kOrphansPerLogLine = 100'000;
+constexpr size_t kThreadCount = 16;
 
 size_t get_depth(const Node& node) {
   size_t depth = 0;
@@ -50,16 +57,86 @@ class Settlement {
         views_(nullptr, filesystem.metadata_pool),
         tree_(store_, views_, filesystem) {}
 
-  // The orphan directory stays unchanged, so a repeated call skips the inodes that it has moved.
-  void move_orphans(const store::ObjectId& orphan_directory) {
-    store::for_each_omap_entry(store_, orphan_directory, "",
-                               [&](const std::string&, const std::string& value) {
-                                 move_to_stray_directory(try_decode_orphan(value).value());
-                               });
+  // The orphan directories stay unchanged, so a repeated call skips the inodes that it has moved. Returns the
+  // stray directories that have them.
+  std::vector<InodeNumber> move_orphans() {
+    struct Batch {
+      std::vector<cephfs::Dentry> dentries;
+      size_t byte_count = 0;
+    };
+    std::map<InodeNumber, Batch> batches;
+    uint64_t orphan_count = 0;
+    const auto add_orphan = [&](const std::string& /*key*/, const std::string& value) {
+      cephfs::Dentry dentry = try_decode_orphan(value).value();
+      const InodeNumber stray = get_orphan_stray_directory(dentry.store.inode.number);
+      Batch& batch = batches[stray];
+      batch.dentries.push_back(std::move(dentry));
+      batch.byte_count += value.size();
+      if (batch.byte_count >= kOrphanBatchBytes)
+        move_to_stray_directory(stray, std::exchange(batch, {}).dentries);
+      if (++orphan_count % kOrphansPerLogLine == 0)
+        spdlog::info("{} inodes that the mount has removed are read for the stray directories", orphan_count);
+    };
+    for (uint32_t index = 0; index < kOrphanDirectoryCount; ++index) {
+      store::for_each_omap_entry(
+          store_,
+          get_orphan_directory_object(writer_.get_job().get_location(), kFirstOrphanDirectory + index), "",
+          add_orphan);
+    }
+    std::vector<InodeNumber> strays;
+    for (const auto& [stray, batch] : batches)
+      move_to_stray_directory(strays.emplace_back(stray), batch.dentries);
+    return strays;
   }
 
-  // Those that move_orphans has used.
-  const std::set<InodeNumber>& get_stray_directories() const { return stray_directories_; }
+  // A split changes the parent's dirfrag and the children's nodes, so only the search is concurrent.
+  void split_directories(const std::vector<InodeNumber>& directories, uint64_t max_entry_count) {
+    std::vector<uint8_t> may_need_split(directories.size());
+    for_each_index(directories.size(), [&](size_t index) {
+      const NodePtr node = locate_directory(directories[index]);
+      may_need_split[index] = !node->directory->frag_tree.splits.empty() ||
+                              std::cmp_greater(count_entries(*node), max_entry_count);
+    });
+    for (size_t index = 0; index < directories.size(); ++index) {
+      if (may_need_split[index] != 0) split_fragments(directories[index], max_entry_count);
+    }
+  }
+
+  // Settles `directories` and their ancestors, the deepest first. Only siblings write the same objects.
+  void settle_statistics(const std::vector<InodeNumber>& directories) {
+    for_each_index(directories.size(),
+                   [&](size_t index) { queue_directory(*locate_directory(directories[index])); });
+    while (!queue_.empty()) {
+      const auto deepest = queue_.extract(std::prev(queue_.end()));
+      std::vector<const std::set<InodeNumber>*> groups;
+      for (const auto& [parent, siblings] : deepest.mapped()) groups.push_back(&siblings);
+      for_each_index(groups.size(), [&](size_t index) {
+        for (const InodeNumber inode : *groups[index]) {
+          const NodePtr node = locate_directory(inode);
+          settle_directory(*node);
+          if (node->parent) queue_directory(*node->parent);
+        }
+      });
+    }
+  }
+
+ private:
+  void for_each_index(size_t count, const std::function<void(size_t)>& action) const {
+    engine::for_each_index(writer_.get_job().get_backend().runtime, kThreadCount, count, action);
+  }
+
+  void queue_directory(const Node& node) {
+    const std::lock_guard lock(queue_mutex_);
+    queue_[get_depth(node)][node.parent ? node.parent->inode : 0].insert(node.inode);
+  }
+
+  // Of a directory with one dirfrag.
+  int64_t count_entries(const Node& directory) {
+    const cephfs::Fnode fnode = cephfs::decode_fnode(
+        store_.read_object({.object = views_.get_object(directory.inode, {}), .omap_header = true})
+            .omap_header);
+    return fnode.fragstat.file_count + fnode.fragstat.subdirectory_count;
+  }
 
   // An MDS does not split a base inode.
   void split_fragments(InodeNumber inode, uint64_t max_entry_count) {
@@ -78,21 +155,6 @@ class Settlement {
     remove_split_fragments(writer_, directory);
   }
 
-  void queue_directory(InodeNumber inode) {
-    const NodePtr node = locate_directory(inode);
-    queue_[{get_depth(*node), inode}] = node;
-  }
-
-  void settle_statistics() {
-    while (!queue_.empty()) {
-      const auto deepest = queue_.extract(std::prev(queue_.end()));
-      const Node& node = *deepest.mapped();
-      settle_directory(node);
-      if (node.parent) queue_.try_emplace({deepest.key().first - 1, node.parent->inode}, node.parent);
-    }
-  }
-
- private:
   NodePtr locate_directory(InodeNumber inode) {
     const std::optional<Entry> entry = tree_.locate_inode(inode, true);
     if (!entry || !entry->node->directory) {
@@ -115,17 +177,23 @@ class Settlement {
       tree_.get_reader().invalidate_directory(directory);
   }
 
-  void move_to_stray_directory(const cephfs::Dentry& dentry) {
-    const cephfs::Inode& inode = dentry.store.inode;
-    const NodePtr stray = locate_directory(get_orphan_stray_directory(inode.number));
-    stray_directories_.insert(stray->inode);
-    const std::string name = cephfs::format_stray_dentry_name(inode.number);
+  void move_to_stray_directory(InodeNumber stray_inode, const std::vector<cephfs::Dentry>& dentries) {
+    const NodePtr stray = locate_directory(stray_inode);
+    std::vector<std::string> names;
+    names.reserve(dentries.size());
+    for (const cephfs::Dentry& dentry : dentries)
+      names.push_back(cephfs::format_stray_dentry_name(dentry.store.inode.number));
     Transaction transaction = start_transaction();
-    if (transaction.find_dentry(*stray, name)) return;
-    transaction.relink_inode(*stray, name, dentry, inode.ctime);
-    TransactionRecord record = transaction.finish_record();
-    std::reverse(record.steps.begin(), record.steps.end());  // The dentry marks the move as complete.
-    commit_record(record);
+    transaction.load_dentries(*stray, names);
+    std::vector<WriteStep> backtraces;
+    for (size_t index = 0; index < dentries.size(); ++index) {
+      if (transaction.find_dentry(*stray, names[index])) continue;
+      cephfs::Inode inode = dentries[index].store.inode;
+      inode.version = transaction.set_dentry(*stray, names[index], dentries[index], inode.ctime);
+      backtraces.push_back(transaction.make_backtrace_step(*stray, names[index], inode));
+    }
+    write_backtraces(writer_, backtraces);
+    commit_record(transaction.finish_record());  // A dentry marks its move as complete.
   }
 
   // Writes the directory's inode, and then marks its dirfrags' statistics as accounted.
@@ -169,8 +237,8 @@ class Settlement {
   const store::FilesystemInfo& filesystem_;
   ViewResolver views_;
   Tree tree_;
-  std::set<InodeNumber> stray_directories_;
-  std::map<std::pair<size_t, InodeNumber>, NodePtr> queue_;  // By depth.
+  std::mutex queue_mutex_;
+  std::map<size_t, std::map<InodeNumber, std::set<InodeNumber>>> queue_;  // By depth and parent.
 };
 
 }  // namespace
@@ -180,7 +248,7 @@ void finalize_mount_writes(const job::FilesystemWriter& writer, const store::Fil
   const engine::JobLocation& location = writer.get_job().get_location();
   const store::ObjectId control_object = job::ControlObject(store, location).get_object_id();
   bool has_orphans = false;
-  const std::vector<InodeNumber> directories = read_modified_directories(store, control_object, has_orphans);
+  std::vector<InodeNumber> directories = read_modified_directories(store, control_object, has_orphans);
   if (directories.empty() && !has_orphans) return;
   std::vector<std::string> slot_keys = replay_write_log(writer);
   for (uint32_t index = 0; has_orphans && index < kOrphanDirectoryCount; ++index)
@@ -192,17 +260,12 @@ void finalize_mount_writes(const job::FilesystemWriter& writer, const store::Fil
   store.write_object(
       {.object = control_object, .require_exists = true, .remove_omap_keys = std::move(slot_keys)});
 
-  // Nodes from before a split have the old fragtree, so the statistics need another instance.
-  Settlement preparation(writer, filesystem);
-  for (uint32_t index = 0; has_orphans && index < kOrphanDirectoryCount; ++index) {
-    preparation.move_orphans(get_orphan_directory_object(location, kFirstOrphanDirectory + index));
-  }
-  const uint64_t max_entry_count = query_max_entry_count(writer.get_job().get_backend().cluster);
-  for (const InodeNumber directory : directories) preparation.split_fragments(directory, max_entry_count);
-  Settlement settlement(writer, filesystem);
-  for (const InodeNumber stray : preparation.get_stray_directories()) settlement.queue_directory(stray);
-  for (const InodeNumber directory : directories) settlement.queue_directory(directory);
-  settlement.settle_statistics();
+  // Nodes from before a split have the old fragtree, so each step has its own instance.
+  if (has_orphans)
+    std::ranges::copy(Settlement(writer, filesystem).move_orphans(), std::back_inserter(directories));
+  Settlement(writer, filesystem)
+      .split_directories(directories, query_max_entry_count(writer.get_job().get_backend().cluster));
+  Settlement(writer, filesystem).settle_statistics(directories);
 }
 
 }  // namespace nsrebuild::mount

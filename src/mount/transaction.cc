@@ -159,6 +159,24 @@ bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRec
   return true;
 }
 
+void write_backtraces(const job::FilesystemWriter& writer, std::span<const WriteStep> steps) {
+  std::map<store::PoolId, std::vector<const WriteStep*>> steps_by_pool;
+  for (const WriteStep& step : steps) steps_by_pool[step.object.pool].push_back(&step);
+  for (const auto& entry : steps_by_pool) {
+    const std::vector<const WriteStep*>& pool_steps = entry.second;
+    const bool are_directories = entry.first == writer.get_job().get_parameters().settings.metadata_pool;
+    std::vector<store::ReadRequest> reads;
+    reads.reserve(pool_steps.size());
+    for (const WriteStep* step : pool_steps) reads.push_back({step->object});
+    const auto make_change = [&](size_t index,
+                                 const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+      if (!object.exists && !are_directories) return std::nullopt;
+      return store::WriteRequest{.set_xattrs = pool_steps[index]->set_xattrs, .ignores_full_flag = true};
+    };
+    write_if_possible(writer, entry.first, [&] { writer.update_objects(reads, make_change); });
+  }
+}
+
 void require_reachable_objects(const job::FilesystemWriter& writer, const TransactionRecord& record) {
   for (const WriteStep& step : record.steps) {
     if (step.require_version) continue;
@@ -175,6 +193,14 @@ Transaction::Transaction(store::ObjectReader& store, ViewResolver& views,
       filesystem_(filesystem),
       prepare_object_(std::move(prepare_object)),
       inspect_object_(std::move(inspect_object)) {}
+
+void Transaction::load_dentries(const Node& directory, std::span<const std::string> names) {
+  const View view = views_.get_view(directory);
+  std::map<cephfs::Frag, std::vector<std::string>> keys_by_frag;
+  for (const std::string& name : names)
+    keys_by_frag[view.find_frag(name)].push_back(cephfs::format_dentry_key(name));
+  for (auto& [frag, keys] : keys_by_frag) load_keys(directory, frag, std::move(keys));
+}
 
 std::optional<cephfs::Dentry> Transaction::find_dentry(const Node& directory, const std::string& name) {
   return load_fragment(directory, name).dentries.at(cephfs::format_dentry_key(name));
@@ -309,20 +335,24 @@ store::ReadResult Transaction::read_target(store::ReadRequest request) {
 }
 
 Transaction::Fragment& Transaction::load_fragment(const Node& directory, const std::string& name) {
-  const cephfs::Frag frag = views_.get_view(directory).find_frag(name);
+  return load_keys(directory, views_.get_view(directory).find_frag(name), {cephfs::format_dentry_key(name)});
+}
+
+Transaction::Fragment& Transaction::load_keys(const Node& directory, cephfs::Frag frag,
+                                              std::vector<std::string> keys) {
   const store::ObjectId object = views_.get_object(directory.inode, frag);
-  const std::string key = cephfs::format_dentry_key(name);
   const auto [found, is_new] = fragments_.try_emplace(object);
   Fragment& fragment = found->second;
-  if (fragment.dentries.contains(key)) return fragment;
+  std::erase_if(keys, [&](const std::string& key) { return fragment.dentries.contains(key); });
+  if (keys.empty()) return fragment;
 
   if (is_new && !is_orphan_directory(directory.inode)) prepare_object_(directory.inode, frag.value);
-  const store::ReadResult result = read_target({.object = object, .omap_header = is_new, .omap_keys = {key}});
+  const store::ReadResult result = read_target({.object = object, .omap_header = is_new, .omap_keys = keys});
   if (!result.exists && !is_orphan_directory(directory.inode)) throw ErrnoError(EIO);
   // The transaction would store a corrupt orphan with a valid checksum.
-  if (is_orphan_directory(directory.inode) && !result.omap.empty() &&
-      !try_decode_orphan(result.omap[0].second))
-    throw ErrnoError(EIO);
+  for (const auto& [key, value] : result.omap) {
+    if (is_orphan_directory(directory.inode) && !try_decode_orphan(value)) throw ErrnoError(EIO);
+  }
   if (is_new) {
     fragment.step = {.object = object, .require_absent = !result.exists};
     if (result.exists) {
@@ -331,8 +361,8 @@ Transaction::Fragment& Transaction::load_fragment(const Node& directory, const s
     }
   }
   fragment.stored_entries.insert(result.omap.begin(), result.omap.end());
-  std::optional<cephfs::Dentry>& dentry = fragment.dentries[key];
-  if (!result.omap.empty()) dentry = cephfs::decode_dentry(result.omap[0].second);
+  for (const std::string& key : keys) fragment.dentries[key];
+  for (const auto& [key, value] : result.omap) fragment.dentries[key] = cephfs::decode_dentry(value);
   return fragment;
 }
 

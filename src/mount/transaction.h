@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <set>
+#include <span>
 
 #include "cephfs/backtrace.h"
 #include "mount/file_data.h"
@@ -46,6 +47,10 @@ struct TransactionRecord {
 bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record,
                        const std::function<void(const store::ObjectId&)>& on_conflict = nullptr);
 
+// Applies steps of Transaction::make_backtrace_step for distinct inodes concurrently. It creates the object
+// of a directory, but not that of a file.
+void write_backtraces(const job::FilesystemWriter& writer, std::span<const WriteStep> steps);
+
 // Reads the objects that `record` writes and that have not been read for it. Throws if one does not answer:
 // the logged transaction would block its directories, and the reopening, for as long.
 void require_reachable_objects(const job::FilesystemWriter& writer, const TransactionRecord& record);
@@ -60,6 +65,8 @@ class Transaction {
   Transaction(store::ObjectReader& store, ViewResolver& views, const store::FilesystemInfo& filesystem,
               PrepareFunction prepare_object, InspectFunction inspect_object = nullptr);
 
+  // Reads the dentries of `names` with one request for each dirfrag.
+  void load_dentries(const Node& directory, std::span<const std::string> names);
   // Reads the dentry from the store, or as set_dentry left it.
   std::optional<cephfs::Dentry> find_dentry(const Node& directory, const std::string& name);
   // Replaces or removes a dentry, and updates the dirfrag's statistics. Raises the version of a primary's
@@ -82,6 +89,9 @@ class Transaction {
   }
   void finish_extension(InodeNumber inode) { record_.extended_inode = inode; }
 
+  // The step is not added to the record.
+  WriteStep make_backtrace_step(const Node& directory, const std::string& name,
+                                const cephfs::Inode& inode) const;
   TransactionRecord finish_record();
 
  private:
@@ -95,8 +105,7 @@ class Transaction {
 
   store::ReadResult read_target(store::ReadRequest request);
   Fragment& load_fragment(const Node& directory, const std::string& name);
-  WriteStep make_backtrace_step(const Node& directory, const std::string& name,
-                                const cephfs::Inode& inode) const;
+  Fragment& load_keys(const Node& directory, cephfs::Frag frag, std::vector<std::string> keys);
 
   store::ObjectReader& store_;
   ViewResolver& views_;
