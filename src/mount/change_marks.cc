@@ -8,6 +8,9 @@ namespace nsrebuild::mount {
 namespace {
 
 constexpr char kDirectoryRenameKey[] = "has_directory_rename";
+constexpr char kDirectoryAccessKey[] = "has_directory_access_change";
+// The mounts of earlier jobs did not write that key.
+constexpr uint32_t kFirstMarkingRevision = 6;
 
 std::string format_removal_prefix(cephfs::InodeNumber inode) { return fmt::format("removed/{:x}/", inode); }
 
@@ -16,6 +19,12 @@ void write_mark(const job::RecoveryJob& job, const std::string& key, const std::
                                 .require_exists = true,
                                 .set_omap = {{key, value}},
                                 .ignores_full_flag = true});
+}
+
+bool has_mark(const job::RecoveryJob& job, const std::string& key) {
+  return !job.get_store()
+              .read_object({.object = job.get_control_object().get_object_id(), .omap_keys = {key}})
+              .omap.empty();
 }
 
 }  // namespace
@@ -37,11 +46,14 @@ bool is_marked_as_removed(store::ObjectReader& store, const store::ObjectId& con
 
 void mark_directory_rename(const job::RecoveryJob& job) { write_mark(job, kDirectoryRenameKey, ""); }
 
-bool has_directory_rename(const job::RecoveryJob& job) {
-  return !job.get_store()
-              .read_object(
-                  {.object = job.get_control_object().get_object_id(), .omap_keys = {kDirectoryRenameKey}})
-              .omap.empty();
+bool has_directory_rename(const job::RecoveryJob& job) { return has_mark(job, kDirectoryRenameKey); }
+
+void mark_directory_access_change(const job::RecoveryJob& job) { write_mark(job, kDirectoryAccessKey, ""); }
+
+bool may_have_directory_access_change(const job::RecoveryJob& job) {
+  if (job.get_parameters().planner_revision < kFirstMarkingRevision)
+    return job.get_control_object().read_control().has_client_writes;
+  return has_mark(job, kDirectoryAccessKey);
 }
 
 }  // namespace nsrebuild::mount

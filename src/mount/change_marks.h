@@ -15,4 +15,8 @@ bool is_marked_as_removed(store::ObjectReader& store, const store::ObjectId& con
 void mark_directory_rename(const job::RecoveryJob& job);
 bool has_directory_rename(const job::RecoveryJob& job);
 
+// The owner or the mode of a directory changes.
+void mark_directory_access_change(const job::RecoveryJob& job);
+bool may_have_directory_access_change(const job::RecoveryJob& job);
+
 }  // namespace nsrebuild::mount

@@ -243,17 +243,21 @@ Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
   retry_until_committed([&] {
     entry = load_writable_inode(node);
     const Node& current = *entry->node;
-    return run_transaction({current.parent ? current.parent->inode : current.inode},
-                           [&](Transaction& transaction) {
-                             std::optional<cephfs::InodeStore> updated =
-                                 transaction.update_inode(current, [&](cephfs::InodeStore& store) {
-                                   account_directory_mtime(current, store.inode);
-                                   mark_changed(store.inode, get_current_time(get_runtime()));
-                                   update(store, transaction);
-                                 });
-                             if (updated) entry->store = std::move(*updated);
-                             return updated.has_value();
-                           });
+    return run_transaction(
+        {current.parent ? current.parent->inode : current.inode}, [&](Transaction& transaction) {
+          std::optional<cephfs::InodeStore> updated =
+              transaction.update_inode(current, [&](cephfs::InodeStore& store) {
+                account_directory_mtime(current, store.inode);
+                mark_changed(store.inode, get_current_time(get_runtime()));
+                const std::pair prior_access(store.inode.uid, store.inode.mode);
+                update(store, transaction);
+                if (current.directory && !monitor_.get_plan()->is_mount_inode(current.inode) &&
+                    prior_access != std::pair(store.inode.uid, store.inode.mode))
+                  mark_directory_access_change(lease_->get_job());
+              });
+          if (updated) entry->store = std::move(*updated);
+          return updated.has_value();
+        });
   });
   return {make_node(entry->node->parent, entry->node->name, entry->store), entry->store, true};
 }

@@ -23,7 +23,7 @@ void JobLosses::add_record(const rules::AuditRecord& record, Origin origin) {
   const std::optional<evidence::Ownership>& likely = record.likely_ownership;
   if (likely &&
       (record.finding == Finding::kOwnerInferred || (is_loss && origin == kOwnJobWithAppliedHints))) {
-    lost.planner_guess = Attributes{likely->uid, likely->gid, likely->permissions};
+    lost.planner_guess = likely;
     lost.may_be_revoked = origin == kReplacedJob;
   }
   lost.is_link_promoted |= record.finding == Finding::kLinkPromoted;
@@ -32,7 +32,7 @@ void JobLosses::add_record(const rules::AuditRecord& record, Origin origin) {
   lost.inode = record.inode;
   lost.file_type = DTTOIF(record.file_type);
   lost.path = record.path;
-  if (likely) lost.hint = Attributes{likely->uid, likely->gid, likely->permissions};
+  if (likely) lost.hint = likely;
   if (record.winner)
     children_by_parent_key_[evidence::get_inode_key(record.winner->parent)].push_back(lost.inode);
 }
@@ -54,8 +54,9 @@ void JobLosses::add_ancestors(engine::DatasetReader& plan) {
       });
   for (auto cursor = plan.open_cursor(plan::kInodeContextsDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    auto context = cursor->get_record();
-    ancestor_modes_.merge(context.ancestor_modes);
+    const auto context = cursor->get_record();
+    // The plans come newest first, and a later one has the modes that users have set through the mount.
+    for (const auto& [inode, ownership] : context.ancestor_modes) ancestor_modes_[inode] = ownership;
     if (const auto lost = inodes_.find(evidence::get_key_inode(cursor->get_key())); lost != inodes_.end())
       lost->second.had_one_name = lost->second.had_one_name.value_or(context.has_one_name);
   }
