@@ -166,6 +166,11 @@ class EntryPlanner {
     return inodes;
   }
 
+  // Whether `directory` has lost both a dirfrag and the inode that counted its entries.
+  bool has_lost_count(uint64_t directory) const {
+    return losses_.damaged_directories.contains(directory) && inodes_.contains(directory);
+  }
+
   // Returns the inodes that may have lost a name, and reads their statuses.
   std::vector<uint64_t> load_candidates() {
     std::vector<uint64_t> pending;
@@ -176,7 +181,10 @@ class EntryPlanner {
           [&](uint64_t, std::string_view payload) { pending.push_back(deserialize<uint64_t>(payload)); });
     };
     if (backup_->may_have_lost_journal()) pending = list_inodes_with_lost_entries();
-    add_children({losses_.short_directories.begin(), losses_.short_directories.end()});
+    std::set<uint64_t> directories = losses_.short_directories;
+    std::ranges::copy_if(losses_.damaged_directories, std::inserter(directories, directories.end()),
+                         [&](uint64_t directory) { return has_lost_count(directory); });
+    add_children({directories.begin(), directories.end()});
     for (const auto& [inode, counts] : losses_.link_counts) pending.push_back(inode);
     for (const auto& [inode, path] : losses_.nameless_files) pending.push_back(inode);
     for (const auto& [inode, lost] : inodes_) pending.push_back(inode);
@@ -341,7 +349,9 @@ class EntryPlanner {
     const InodeRecord& record = get_record(inode);
     const DentryName& name = record.names.front();
     const bool has_lost_creation = record.journal && backup_->may_be_lost(record.journal->creation);
-    if (!has_lost_creation && !losses_.short_directories.contains(name.parent) &&
+    // An empty directory's only object is a dirfrag, so its absence does not show a purge.
+    const bool may_be_lost_directory = S_ISDIR(record.mode) && has_lost_count(name.parent);
+    if (!has_lost_creation && !may_be_lost_directory && !losses_.short_directories.contains(name.parent) &&
         !counted_directories_.contains(name.parent))
       return;
     if (record.size > 0 || !(is_lost_with_journal(record) || is_still_counted(record)))

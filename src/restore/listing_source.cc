@@ -137,12 +137,16 @@ class LineMatcher {
       return !match.has_same_name && !match.has_same_parent;
     };
     const auto other_count = std::ranges::count_if(matches, has_other_path);
-    if (2 * other_count >
-        std::ranges::count_if(matches, [](const Match& match) { return !match.lost->is_in_lost_found(); })) {
-      throw Error(fmt::format("the listing has {} of its {} lost inodes under unrelated paths, so it seems "
-                              "to be of another filesystem",
-                              other_count, matches.size()),
-                  ExitCode::kUsage);
+    const auto compared_count =
+        std::ranges::count_if(matches, [](const Match& match) { return !match.lost->is_in_lost_found(); });
+    if (2 * other_count > compared_count) {
+      throw Error(
+          fmt::format("the listing has {} of its {} lost inodes outside lost+found under unrelated "
+                      "paths, so it seems to be of another filesystem; if they were moved and renamed, "
+                      "remove their lines, such as line {}",
+                      other_count, compared_count,
+                      std::ranges::find_if(matches, has_other_path)->line_number),
+          ExitCode::kUsage);
     }
     return matches;
   }

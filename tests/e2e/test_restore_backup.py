@@ -140,7 +140,9 @@ def test_lost_dirfrags(cluster):
     assert reasons == {"/top/work/new": "not-in-backup", "/top/work/renamed2": "other-inode"}
     # The count of /kept/relinked includes one of its two lost names, and that of /kept/unlinked none.
     uncounted_paths = [f"/top/work/{name}" for name in ("relinked", "relinked2", "uncounted2")]
-    assert names == dict.fromkeys(uncounted_paths, "link-uncounted") | {
+    absent_names = dict.fromkeys(uncounted_paths, "link-uncounted")
+    absent_names["/top/work/deleted_directory"] = "possibly-deleted"  # Its parent's count is lost too.
+    assert names == absent_names | {
         "/top/links": "recreate",
         "/top/links/empty": "recreate",
         "/top/links/linked": "link",
@@ -167,7 +169,7 @@ def test_lost_dirfrags(cluster):
     # A name that a user has removed since does not return again.
     with cluster.mount_client() as client:
         client.unlink("/top/work/linked")
-    assert restore_backup(cluster) == ({}, reasons, dict.fromkeys(uncounted_paths, "link-uncounted"))
+    assert restore_backup(cluster) == ({}, reasons, absent_names)
     cluster.wait_until_purged()
     assert "/top/work/linked" not in assert_usable(cluster)
 

@@ -1,9 +1,11 @@
 """The names that only a lost journal had return or are listed, after an export, a reset or another job."""
 
+import re
+
 import pytest
 
 from harness import damage
-from harness.restore import COMMAND, create_entries
+from harness.restore import COMMAND, create_entries, lose_dirfrags, restore_attributes, write_listing
 
 ALICE, GROUP = 1001, 2001
 PATHS = ["/d/data", "/d/link", "/d/sub", "/d/sub/marker"]
@@ -131,3 +133,31 @@ def test_no_link_returns_below_a_lost_chmod(cluster):
     is_exposed = "/home/links/secret" in tree and tree["/home"].mode == 0o755
     assert not is_exposed, f"a private file has a name below the reverted mode of /home; listed: {entries}"
     assert ("/home", "update-lost") in [(entry["path"], entry.get("reason")) for entry in entries]
+
+
+def test_empty_directory_that_no_surviving_count_includes_is_listed(cluster):
+    with cluster.mount_client() as client:
+        paths = ("/top/", "/top/d/", "/top/d/empty/", "/top/d/kept", "/top/d/deleted")
+        client.call_function(create_entries, [(path, ALICE, GROUP, 0o755) for path in paths])
+        client.truncate("/top/d/deleted", 0)
+        cluster.flush_journals()
+        cluster.run_nsrebuild("backup")
+        client.unlink("/top/d/deleted")
+    cluster.wait_until_purged()
+    lose_dirfrags(cluster, ["/top", "/top/d", "/top/d/empty"])
+    entries = cluster.query_nsrebuild(COMMAND, "--backup", "latest", "--yes")["entries"]
+    assert {row["path"]: row["reason"] for row in entries} == {"/top/d/empty": "possibly-deleted"}
+
+
+def test_refusal_of_a_listing_names_the_line_of_a_moved_file(cluster):
+    with cluster.mount_client() as client:
+        paths = ("/former/", "/former/name", "/d/")
+        client.call_function(create_entries, [(path, ALICE, GROUP, 0o700) for path in paths])
+        listing_path = write_listing(cluster.directory / "listing.csv", client.snapshot_tree())
+        client.rename("/former/name", "/d/file")
+    lose_dirfrags(cluster, ["/d"])
+    message = cluster.run_nsrebuild(COMMAND, "--listing", listing_path, expected_code=2).stderr
+    lines = listing_path.read_text().splitlines(keepends=True)
+    assert "/former/name" in lines.pop(int(re.search(r"such as line (\d+)", message)[1]) - 1)
+    listing_path.write_text("".join(lines))
+    assert restore_attributes(cluster, "--listing", listing_path) == (set(), {"/d/file": "not-listed"})
