@@ -66,7 +66,7 @@ std::optional<LostInode::State> classify_attributes(LostInode& lost) {
     }
   }
   if (lost.planner_guess) {
-    Attributes guess = *lost.planner_guess;
+    Attributes guess{lost.planner_guess->uid, lost.planner_guess->gid, lost.planner_guess->permissions};
     if (S_ISLNK(lost.file_type)) guess.permissions = ACCESSPERMS;
     if (lost.current.has_same_access(guess)) return LostInode::kGuessed;
     if (!lost.may_be_revoked) return std::nullopt;

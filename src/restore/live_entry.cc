@@ -16,6 +16,9 @@ using store::InodeStatus;
 using store::MdsInode;
 using store::StatusFields;
 
+// Their records stay below osd_max_write_size.
+constexpr size_t kMaxNamesPerWrite = 8 * kBatchSize;
+
 // Whether `inode` is as create_inode makes it, so that giving it away exposes nothing.
 bool is_uninitialized(const MdsInode& inode, const InodeStatus& status) {
   if (status.uid != 0) return false;
@@ -147,7 +150,8 @@ void apply_entries(LostEntries& entries, const ChangeLog& log, const ParallelMds
   std::ranges::stable_sort(unlogged, {}, &LostEntry::inode);
   for (std::span rest(unlogged); !rest.empty();) {
     size_t count = std::min(kBatchSize, rest.size());
-    while (count < rest.size() && rest[count]->inode == rest[count - 1]->inode) ++count;
+    while (count < std::min(kMaxNamesPerWrite, rest.size()) && rest[count]->inode == rest[count - 1]->inode)
+      ++count;
     log.append_records(copy_records(rest.first(count)));
     rest = rest.subspan(count);
   }

@@ -37,7 +37,7 @@ std::vector<const ChangeRecord*> LostInode::list_effective_records() const {
   for (const ChangeRecord& record : records) {
     if (record.outcome == ChangeRecord::kApplied) effective.push_back(&record);
   }
-  if (unfinished_change) effective.push_back(&*unfinished_change);
+  if (unfinished_change) effective.push_back(unfinished_change.get());
   if (change) effective.push_back(&*change);
   return effective;
 }

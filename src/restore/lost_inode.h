@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "evidence/inode_summary.h"
 #include "restore/change_log.h"
 #include "restore/reason.h"
 #include "store/mds_client.h"
@@ -27,8 +28,8 @@ struct LostInode {
   std::string path;        // In the repaired tree, like `ancestors`.
   // The parent first, and the root last. Null if they are unknown.
   std::shared_ptr<const std::vector<uint64_t>> ancestors;
-  std::optional<Attributes> hint;  // The planner's likely ownership.
-  std::optional<Attributes> planner_guess;
+  std::optional<evidence::Ownership> hint;  // The planner's likely ownership.
+  std::optional<evidence::Ownership> planner_guess;
   bool may_be_revoked = false;  // `planner_guess` is a replaced job's, so its successor may have removed it.
   bool is_link_promoted = false;
   std::optional<bool> had_one_name;  // In the repaired tree.
@@ -43,8 +44,8 @@ struct LostInode {
 
   // What this command does. `change` is pending until it is applied.
   std::optional<ChangeRecord> change;
-  std::optional<ChangeRecord>
-      unfinished_change;  // The interrupted one, if `change` is another that follows it.
+  // The interrupted one, if `change` is another that follows it. Few inodes have one.
+  std::shared_ptr<ChangeRecord> unfinished_change;
   uint64_t backup_size = 0;
   Reason reason = Reason::kNotListed;  // For kExcluded, and for kLocked without a change.
 

@@ -90,7 +90,7 @@ void merge_proposal(LostInode& lost, Proposal proposal, bool is_guess) {
     add_detail(lost.change->detail, proposal.detail);
     return;
   }
-  lost.unfinished_change = std::move(lost.change);
+  if (lost.change) lost.unfinished_change = std::make_shared<ChangeRecord>(std::move(*lost.change));
   lost.change = {.inode = lost.inode,
                  .sequence = lost.records.empty() ? 0 : lost.records.back().sequence + 1,
                  .path = lost.path,

@@ -63,12 +63,12 @@ void apply_batches(std::vector<LostInode*> changed, const ChangeLog& log, const 
 // Afterwards each `change` that follows an interrupted one starts from that one's result.
 void finish_replaced_changes(LostInodes& inodes, const ChangeLog& log, const ParallelMds& mds) {
   const std::vector<LostInode*> replaced =
-      select_inodes(inodes, [](const LostInode& lost) { return lost.unfinished_change.has_value(); });
-  for (LostInode* lost : replaced) std::swap(lost->change, lost->unfinished_change);
+      select_inodes(inodes, [](const LostInode& lost) { return lost.unfinished_change != nullptr; });
+  for (LostInode* lost : replaced) std::swap(lost->change.value(), *lost->unfinished_change);
   apply_batches(replaced, log, mds);
   for (LostInode* lost : replaced) {
     lost->records.back() = lost->change.value();
-    lost->change = std::exchange(lost->unfinished_change, std::nullopt);
+    lost->change = std::move(*std::exchange(lost->unfinished_change, nullptr));
     if (lost->state == LostInode::kExcluded) {
       lost->change.reset();
     } else {
@@ -97,7 +97,10 @@ void inspect_inodes(LostInodes& inodes, const ChangeLog& log, const ParallelMds&
 
 void plan_changes(LostInodes& inodes, const AttributeSource& source, const ParallelMds& mds) {
   const std::string origin = source.describe_origin();
-  for (auto& [inode, decision] : source.decide_attributes(inodes, mds)) {
+  // Each change takes the memory of the decisions before it.
+  for (Decisions decisions = source.decide_attributes(inodes, mds); !decisions.empty();
+       decisions.erase(decisions.begin())) {
+    auto& [inode, decision] = *decisions.begin();
     LostInode& lost = inodes.at(inode);
     if (!lost.accepts_proposal(source.is_guess())) continue;
     if (const Reason* reason = std::get_if<Reason>(&decision)) {
