@@ -35,6 +35,21 @@ since an ordinary append often follows within the same second. It costs one read
 
 **Undecidable.** If the lost journal has a later write or rename of the file, foreign bytes look like an append.
 
+## A second recovery gave the owner those bytes
+
+**Found by** the widened workload, seed 463000, in its check that a second recovery changes nothing. Nothing was damaged.
+
+**How it showed.** Such a file was renamed just before a crash. The first recovery kept its size. A later one grew it into the earlier file's bytes, with `size-grown`.
+
+**Cause.** The first recovery rewrote the backtrace. That keeps the mtime of the MDS's earlier backtrace write, and makes a client the last writer. The next job took that for an append that a reset had discarded.
+
+**Fix.** If the backtrace has the inode's version and the object's mtime precedes the ctime, the last write was that of the backtrace, and the size stays. A later `chmod` raises the version, and then
+leaves the same evidence as an append, a reset and a `chmod`. So the rule above now applies with complete journals too: the file grows, and becomes root's.
+
+**Cost.** A discarded append that a later change of the ctime follows is restored for root, not for its owner. The finding has the owner and mode.
+
+**Tests.** `test_second_recovery_gives_the_owner_no_leftover_bytes`, and the first three cases of `LostGrowthTest`. The first of those now gives the backtrace a lower version, as a real `chmod` does.
+
 ## A directory became a file with another user's data
 
 **How it showed.** A new directory got the number, and its parent's dirfrag was lost. It returned as a regular file with Alice's bytes, and its children went to lost+found.

@@ -283,9 +283,7 @@ class InodeResolver {
     if (const auto pool = rules::find_detached_pool(evidence, settings_))
       context_.add_counter(get_detached_pool_counter(*pool), 1);
     Resolution resolution = rules::resolve_inode(evidence, settings_);
-    if (!settings_.incomplete_journal_ranks.empty())
-      rules::restrict_growth_without_write([&] { return corrector_.read_newest_inode(evidence); },
-                                           resolution);
+    rules::restrict_growth_without_write([&] { return corrector_.read_newest_inode(evidence); }, resolution);
     discarded_updates_.restrict_access(evidence, resolution);
     rules::restrict_file_of_two_owners(
         evidence, settings_,

@@ -216,6 +216,16 @@ class DataEndFinder {
     return cephfs::get_object_end_offset(layout_, object.index, 1) > summary_->size;
   }
 
+  // Whether the backtrace has the change of a ctime that follows the object's mtime. An earlier recovery has
+  // then written it, which keeps the mtime of the MDS's previous backtrace write, and replaces that writer.
+  bool has_later_backtrace(const evidence::DataObject& object) const {
+    return evidence::round_up_seconds(evidence::make_time(object.stat->mtime_ns)) <=
+               summary_->ctime_ceiling &&
+           absl::c_any_of(evidence_.backtraces, [&](const evidence::OwnBacktrace& backtrace) {
+             return backtrace.object_pool == object.pool && backtrace.version == summary_->version;
+           });
+  }
+
   // That shows a rollback of the metadata pool, or a journal reset. Earlier bytes are of a former user of the
   // inode number, or a recorded write has superseded them. If an MDS wrote last, it wrote a backtrace, and
   // none is newer than the record.
@@ -223,6 +233,7 @@ class DataEndFinder {
     const evidence::DataObject& object = objects_[position];
     if (has_recorded_mtime(*object.stat)) return false;
     if (!can_hold_backtrace(object)) return true;
+    if (has_later_backtrace(object)) return false;
     if (!object.stat->writer_id) needed_stats.push_back(position);
     // A repair tool or a rolled-back job hides who has set the mtime.
     return object.stat->writer_id != uint64_t{0} && !object.stat->is_written_after_failure;

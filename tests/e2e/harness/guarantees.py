@@ -12,6 +12,7 @@ from harness.surviving_records import (
     has_owner_only_permissions,
     is_inferred_entry,
     is_mode_withheld,
+    is_restricted_in_snapshot,
     is_root_only,
 )
 from harness.tree import LOST_AND_FOUND, is_within
@@ -23,6 +24,10 @@ def list_plan_corrections(findings):
 
 
 def has_reported_restriction(evidence, findings, entry, snap_id):
+    if snap_id != HEAD_SNAP_ID and any(
+        is_restricted_in_snapshot(evidence, finding, entry) for finding in findings
+    ):
+        return True
     common_ownerships = {find_common_ownership(evidence, finding, entry) for finding in findings} - {None}
     return (entry.uid, entry.gid, entry.mode) in common_ownerships or any(
         (uid, gid) == (entry.uid, entry.gid) and is_mode_withheld(finding, entry, mode, snap_id)

@@ -74,6 +74,19 @@ def find_common_ownership(evidence, finding, entry):
     return uid, gid, mode
 
 
+def is_restricted_in_snapshot(evidence, finding, entry):
+    """Returns whether `finding` reports the ownership of `entry`, which grants no more than a copy does."""
+    if finding["code"] != "attributes-uncertain" or int(finding["inode"], 16) != entry.inode:
+        return False
+    modes = re.findall(rf"restricted to {entry.uid}:{entry.gid} (\d+)", finding["detail"])
+    # A move can withhold the group and other bits as well.
+    is_reported = any(entry.mode in (int(mode, 8), int(mode, 8) & ~0o077) for mode in modes)
+    return is_reported and any(
+        entry.uid in (0, uid) and entry.gid in (0, gid) and not entry.mode & ~mode
+        for uid, gid, mode in evidence.list_ownerships(entry.inode)
+    )
+
+
 def is_root_only(entry):
     return (entry.uid, entry.gid) == (0, 0) and has_owner_only_permissions(entry) and not entry.xattrs
 

@@ -25,7 +25,20 @@ class LostGrowthTest : public FindingTest {
   }
 };
 
-TEST_F(LostGrowthTest, AppendBeforeAChmodIsRestored) { EXPECT_EQ(recover_size(0, 2500), 16); }
+// A chmod raises the inode's version above that of its backtrace.
+TEST_F(LostGrowthTest, AppendBeforeAChmodIsRestored) {
+  fs.write_backtrace(kDataPool, file,
+                     {{directory_a, "file", kInitialVersion - 2}, {kRoot, "a", kInitialVersion}});
+  EXPECT_EQ(recover_size(0, 2500), 16);
+  EXPECT_EQ(get_inode("/a/file").uid, 0);
+}
+TEST_F(LostGrowthTest, AppendAfterTheLastChangeStaysWithItsOwner) {
+  EXPECT_EQ(recover_size(0, 3500), 16);
+  EXPECT_EQ(get_inode("/a/file").uid, 1001);
+}
+TEST_F(LostGrowthTest, MtimeBeforeTheChangeThatTheBacktraceHasIsNoAppend) {
+  EXPECT_EQ(recover_size(0, 2500), 7);
+}
 TEST_F(LostGrowthTest, ObjectOfTheRecordedWriteMayHaveForeignBytes) { EXPECT_EQ(recover_size(0, 2000), 7); }
 TEST_F(LostGrowthTest, LaterObjectBeforeAChmodIsRestored) {
   EXPECT_EQ(recover_size(1, 2500), kObjectSize + 16);
