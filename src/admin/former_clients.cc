@@ -69,6 +69,12 @@ std::vector<store::MonitorSession> query_sessions(engine::Coordinator& coordinat
                                                   const job::RecoveryJob& job,
                                                   spdlog::level::level_enum level, FormerClients& fence) {
   store::Cluster& cluster = job.get_backend().cluster;
+  // No monitor lists a client whose own one hangs.
+  engine::Runtime& runtime = job.get_backend().runtime;
+  const std::chrono::seconds delay = cluster.query_client_move_delay();
+  for (const engine::Duration deadline = runtime.get_monotonic_time() + delay;
+       runtime.get_monotonic_time() < deadline;)
+    coordinator.wait_with_reason("the clients of a failed monitor to reconnect", std::chrono::seconds(1));
   const store::FilesystemInfo filesystem = job::require_not_stale(job);
   try {
     std::set<std::string> excluded_addresses =
@@ -293,12 +299,6 @@ void blocklist_scanned_writers(engine::Coordinator& coordinator, const job::Reco
 }
 
 void blocklist_ambiguous_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
-  // No monitor lists a client whose own one hangs, and this may be the job's last query.
-  const job::Backend& backend = job.get_backend();
-  const std::chrono::seconds delay = backend.cluster.query_client_move_delay();
-  for (const engine::Duration deadline = backend.runtime.get_monotonic_time() + delay;
-       backend.runtime.get_monotonic_time() < deadline;)
-    coordinator.wait_with_reason("the clients of a failed monitor to reconnect", std::chrono::seconds(1));
   FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
   classify_clients(job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence),
                    &store::MonitorSession::is_confined, fence);

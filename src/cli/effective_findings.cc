@@ -274,9 +274,9 @@ void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFil
 }
 
 void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,
-                               const report::RecordConsumer& consume) {
+                               const report::RecordConsumer& consume, InheritedPaths inherited_paths) {
   report::for_each_audit_record(*plan.datasets, filter, consume);
-  for_each_inherited_record(plan, filter, consume);
+  for_each_inherited_record(plan, filter, consume, inherited_paths);
 }
 
 report::UncertainSubtrees read_uncertain_subtrees(const CommittedPlan& plan) {

@@ -18,7 +18,8 @@ void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFil
                                InheritedPaths inherited_paths = InheritedPaths::kCurrent);
 // Visits the records of `plan`, and then the inherited ones.
 void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,
-                               const report::RecordConsumer& consume);
+                               const report::RecordConsumer& consume,
+                               InheritedPaths inherited_paths = InheritedPaths::kCurrent);
 
 // The subtrees of the damaged journals, also those of the replaced jobs that have begun to publish.
 report::UncertainSubtrees read_uncertain_subtrees(const CommittedPlan& plan);

@@ -101,9 +101,12 @@ report::ReportResult report_job(report::ReportRequest request, const CommonOptio
     spdlog::warn("the report lacks the losses of an earlier recovery; `nsrebuild report --job {}` has them",
                  earlier.get_number());
   }
+  const bool is_split = request.audience_kind != Audience::kUnrestricted;
   request.for_each_record = [&](const std::set<audit::Finding>& findings,
                                 const report::RecordConsumer& consume) {
-    for_each_effective_record(plan, {findings}, consume);
+    // Only a recorded path has readers.
+    for_each_effective_record(plan, {findings}, consume,
+                              is_split ? InheritedPaths::kRecordedInSameParent : InheritedPaths::kCurrent);
   };
   describe_job(plan.job, request);
   request.pool_names = read_pool_names(plan);

@@ -135,8 +135,24 @@ std::chrono::seconds query_client_move_delay(RadosClient& client) {
   // Ceph's defaults of mon_client_ping_timeout and mon_client_ping_interval, and 5 s for the new session.
   constexpr int64_t kMoveSeconds = 30 + 10 + 5;
   const Json quorum = query_quorum(client);
-  if (quorum.at("quorum").size() == quorum.at("monmap").at("mons").size()) return {};
-  return std::chrono::seconds(std::max<int64_t>(0, kMoveSeconds - quorum.value("quorum_age", int64_t{0})));
+  const std::chrono::seconds delay(kMoveSeconds - quorum.value("quorum_age", int64_t{0}));
+  if (delay.count() <= 0) return {};
+  const auto has_failed_member = [&](const Json& monitor_map) {
+    return absl::c_any_of(monitor_map.at("mons"), [&](const Json& member) {
+      return !absl::c_linear_search(quorum.at("quorum_names"), member.at("name"));
+    });
+  };
+  if (has_failed_member(quorum.at("monmap"))) return delay;
+  // A hung monitor cannot tell its clients that it has been removed.
+  const uint64_t epoch = quorum.at("monmap").at("epoch");
+  try {
+    if (epoch > 1 &&
+        has_failed_member(client.run_monitor_query({{"prefix", "mon dump"}, {"epoch", epoch - 1}})))
+      return delay;
+  } catch (const StoreError& error) {
+    if (error.get_error_number() != ENOENT) throw;
+  }
+  return {};
 }
 
 // A monitor does not record when a session began. But an MDS daemon restarts when it loses its rank, and then

@@ -6,13 +6,19 @@ import os
 import pytest
 
 from harness import damage, faults
+from harness.mount import Mount, is_fuse_accessible
 from harness.process import wait_until
 from test_removed_monitor import has_session
 from test_stretch_cluster import add_monitor
 
 
-@pytest.mark.parametrize("is_monitor_paused", [False, True], ids=["control", "paused-monitor"])
-def test_client_of_paused_monitor_overwrites_nothing(start_cluster, request, is_monitor_paused):
+@pytest.mark.parametrize(
+    "monitor_state, writer",
+    [("running", "client"), ("paused", "client"), ("removed", "client"), ("paused", "mount")],
+)
+def test_client_of_paused_monitor_overwrites_nothing(start_cluster, request, monitor_state, writer):
+    if writer == "mount" and not is_fuse_accessible():
+        pytest.skip("this user cannot open /dev/fuse")
     cluster = start_cluster(cephx=True)
     add_monitor(cluster, request, "second", 1)
     third_monitor = add_monitor(cluster, request, "third", 2)
@@ -34,18 +40,27 @@ def test_client_of_paused_monitor_overwrites_nothing(start_cluster, request, is_
     cluster.fail_filesystem()
     damage.delete_journal(cluster, 0)
 
-    if is_monitor_paused:
+    if monitor_state != "running":
         faults.inject_fault(cluster, "pause", third_monitor.pid)
         wait_until(
             lambda: "third" not in cluster.run_monitor_command("quorum_status")["quorum_names"],
             "mon.third leaves the quorum",
         )
-    cluster.recover_filesystem("--ambiguous-clients", "blocklist")
+    if monitor_state == "removed":
+        cluster.run_monitor_command("mon remove", name="third")
 
-    with cluster.mount_client() as client:
-        client.write_file("/file", b"fresh")
+    if writer == "mount":
+        cluster.run_nsrebuild("plan")
+        with Mount(cluster, "--read-write", client_answer="blocklist") as mount:
+            (mount / "file").write_bytes(b"fresh")
+    else:
+        cluster.recover_filesystem("--ambiguous-clients", "blocklist")
+        with cluster.mount_client() as client:
+            client.write_file("/file", b"fresh")
     former_client.timeout = 10  # With no session, the call may never return.
     with contextlib.suppress(OSError):
         former_client.fsync(descriptor, 1)
+    if writer == "mount":
+        cluster.recover_filesystem("--ambiguous-clients", "blocklist")
     with cluster.mount_client() as client:
         assert client.read_file("/file") == b"fresh", "a running former client has overwritten newer data"
