@@ -432,8 +432,14 @@ std::map<std::string, uint64_t> ReplicaComparison::count_available_objects(
   std::erase_if(pg_ids, [&](const std::string& pg_id) { return !undersized_pg_ids.contains(pg_id); });
   const job::JobParameters& parameters = job_.get_parameters();
   if (pg_ids.empty() || pool == parameters.settings.metadata_pool) return {};
-  return count_equal_copies(coordinator_, *comparator_, cluster.get_pool(pool),
-                            scan::make_path_parameters(parameters.settings, parameters.scan_options), pg_ids);
+  std::map<std::string, uint64_t> counts;
+  for (const auto& [pg_id, sums] :
+       sum_data_pgs(coordinator_, *comparator_, cluster.get_pool(pool),
+                    scan::make_path_parameters(parameters.settings, parameters.scan_options), pg_ids,
+                    "undersized", /*has_librados_fallback=*/false)) {
+    if (sums.are_equal && sums.has_all_acting_osds) counts[pg_id] = sums.max_listed_count;
+  }
+  return counts;
 }
 
 OmittedObjects ReplicaComparison::find_omitted_objects() const {

@@ -7,6 +7,7 @@
 #include "engine/groups.h"
 #include "job/own_writes.h"
 #include "recovery/outside_writes.h"
+#include "recovery/replica_digests.h"
 #include "scan/manifest.h"
 #include "scan/pool_state.h"
 #include "scan/scan_counts.h"
@@ -110,6 +111,67 @@ std::vector<uint32_t> keep_incomplete_pgs(store::Cluster& cluster, store::PoolId
   return pg_indexes;
 }
 
+// A whiteout that was trimmed after it was listed would otherwise offset an object that the scan has omitted.
+FilesystemCounters add_trimmed_whiteouts(FilesystemCounters pools, const FilesystemCounters& earlier_pools) {
+  for (const auto& [pool, earlier] : earlier_pools) {
+    for (auto& [index, pg] : pools[pool].pgs) {
+      if (earlier.pgs.contains(index))
+        pg.whiteout_count = std::max(pg.whiteout_count, earlier.pgs.at(index).whiteout_count);
+    }
+  }
+  return pools;
+}
+
+// Returns the indexes of the PGs for which `counters` do not show that all objects were listed.
+std::set<uint32_t> list_uncounted_pgs(const store::PoolCounters& counters, uint32_t pg_count,
+                                      std::span<const uint64_t> listed_counts) {
+  std::set<uint32_t> pg_indexes;
+  for (uint32_t index = 0; index < pg_count; ++index) {
+    const auto pg = counters.pgs.find(index);
+    if (pg == counters.pgs.end() || pg->second.is_uncertain || pg_count != listed_counts.size() ||
+        count_listable_objects(pg->second) > listed_counts[index])
+      pg_indexes.insert(index);
+  }
+  return pg_indexes;
+}
+
+// Compares the devices of the data PGs `pg_indexes`, whose statistics prove nothing, and describes each
+// deficit.
+std::vector<std::string> compare_uncounted_pgs(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                               store::PoolId pool, const scan::PoolState& scanned,
+                                               const std::set<uint32_t>& pg_indexes) {
+  const job::JobParameters& parameters = job.get_parameters();
+  store::Cluster& cluster = job.get_backend().cluster;
+  const store::PoolInfo info = cluster.get_pool(pool);
+  if (pg_indexes.empty() || pool == parameters.settings.metadata_pool || info.size < 2 ||
+      !scan::uses_devices(parameters.scan_options.path) || !coordinator.has_device_worker())
+    return {};
+  std::set<std::string> pg_ids;
+  for (const uint32_t index : pg_indexes) pg_ids.insert(store::format_pg_id(pool, index));
+  const std::map<std::string, PgSums> sums =
+      sum_data_pgs(coordinator, *cluster.get_replica_comparator(), info,
+                   scan::make_path_parameters(parameters.settings, parameters.scan_options), pg_ids,
+                   "uncounted", /*has_librados_fallback=*/!info.erasure_coded);
+  std::vector<std::string> omissions;
+  store::PoolCounters counters;  // The primary may have no sum, or may have changed since the scan.
+  for (const uint32_t index : pg_indexes) {
+    const auto pg = sums.find(store::format_pg_id(pool, index));
+    if (pg == sums.end()) continue;
+    if (!pg->second.has_smaller_primary) {
+      counters.pgs[index].object_count = pg->second.max_listed_count;
+    } else {
+      omissions.push_back(fmt::format("the primary of PG {} has fewer objects than a replica", pg->first));
+    }
+  }
+  const std::vector<uint64_t> listed_counts = read_listed_counts(coordinator, pool, scanned.pgs.size());
+  for (const uint32_t index : keep_incomplete_pgs(cluster, pool, scanned, listed_counts, counters)) {
+    omissions.push_back(fmt::format("osd.{} listed {} objects of PG {}, and another OSD has {}",
+                                    scanned.pgs[index].primary_osd, listed_counts[index],
+                                    store::format_pg_id(pool, index), counters.pgs[index].object_count));
+  }
+  return omissions;
+}
+
 }  // namespace
 
 void register_replica_count_task(engine::TaskRegistry& registry, store::Cluster& cluster) {
@@ -138,11 +200,13 @@ OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job:
   const scan::PoolStates scanned_states =
       deserialize<scan::PoolBaseline>(coordinator.get_value(job::kScanBaselineValue).value()).states;
   store::Cluster& cluster = job.get_backend().cluster;
-  FilesystemCounters pools = read_scan_counters(coordinator);
+  const FilesystemCounters scan_counters = read_scan_counters(coordinator);
+  FilesystemCounters pools = scan_counters;
   if (!are_shortcuts_enabled() || !are_current(pools) ||
       !is_total_equal(pools, scanned_states, listed_object_count))
     pools = collect_counters(admin::make_pg_surveyor(coordinator, job, "check").survey_pools({}));
-  const bool has_equal_total = is_total_equal(pools, scanned_states, listed_object_count);
+  const FilesystemCounters untrimmed_pools = add_trimmed_whiteouts(pools, scan_counters);
+  const bool has_equal_total = is_total_equal(untrimmed_pools, scanned_states, listed_object_count);
   if (has_equal_total) pools.clear();
 
   OmittedObjects omitted{.is_total_equal = has_equal_total};
@@ -151,7 +215,6 @@ OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job:
     std::erase_if(counters.pgs, [&, pool = pool](const auto& entry) {
       return skipped_pg_ids.contains(store::format_pg_id(pool, entry.first));
     });
-    if (counters.pgs.empty()) continue;
     const std::vector<uint64_t> listed_counts = read_listed_counts(coordinator, pool, scanned.pgs.size());
     for (int poll_count = 0;; ++poll_count) {
       const std::vector<uint32_t> pg_indexes =
@@ -163,8 +226,15 @@ OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job:
       if (poll_count > 0) coordinator.wait_with_reason(kReportWaitReason, kReportPollInterval);
       counters = cluster.query_pg_counters(pool, pg_indexes).value();
     }
+    std::set<uint32_t> uncounted_indexes =
+        list_uncounted_pgs(untrimmed_pools.at(pool), cluster.get_pool(pool).pg_count, listed_counts);
     std::set<std::string> pg_ids;
-    for (const auto& [index, pg] : counters.pgs) pg_ids.insert(store::format_pg_id(pool, index));
+    for (const auto& [index, pg] : counters.pgs) {
+      pg_ids.insert(store::format_pg_id(pool, index));
+      uncounted_indexes.erase(index);
+    }
+    std::ranges::move(compare_uncounted_pgs(coordinator, job, pool, scanned, uncounted_indexes),
+                      std::back_inserter(omitted.descriptions));
     const std::map<std::string, uint64_t> available_counts = count_available_objects(pool, pg_ids);
     for (const auto& [index, pg] : counters.pgs) {
       const std::string pg_id = store::format_pg_id(pool, index);

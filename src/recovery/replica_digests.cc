@@ -11,6 +11,7 @@ namespace nsrebuild::recovery {
 namespace {
 
 constexpr char kPgFunction[] = "digest_replica_pgs";
+constexpr char kFallbackFunction[] = "digest_replica_pgs_or_primaries";
 constexpr char kObjectFunction[] = "digest_replica_objects";
 constexpr char kDeviceObjectsCounter[] = "device_digested_objects";
 constexpr char kLibradosObjectsCounter[] = "librados_digested_objects";
@@ -32,8 +33,9 @@ struct RangeDigest {
   uint64_t position_count = 0;
   uint64_t sum = 0;
   uint64_t dirfrag_checksum = 0;
+  uint64_t summed_count = 0;
   uint64_t listed_count = 0;  // Only from a device.
-  NSREBUILD_FIELDS(pg_count, osd, position_count, sum, dirfrag_checksum, listed_count)
+  NSREBUILD_FIELDS(pg_count, osd, position_count, sum, dirfrag_checksum, summed_count, listed_count)
 };
 
 constexpr Dataset<PgCopy> kDamagedCopiesDataset{"damaged_copies"};
@@ -67,6 +69,11 @@ class CopyReader {
     read_device([](const scan::Batch&) {});
   }
 
+  void write_range_digests(store::ReplicaComparator& comparator) {
+    if (read_device([](const scan::Batch&) {}) && task_.copy_index == 0)
+      read_through_librados(comparator, /*writes_objects=*/false);
+  }
+
   void write_object_digests(store::ReplicaComparator& comparator) {
     const std::optional<scan::DeviceFailure> failure = read_device([&](const scan::Batch& batch) {
       for_each_digest(batch, [&](const scan::DigestRecord& record) {
@@ -83,7 +90,7 @@ class CopyReader {
       context_.get_output(kDamagedCopiesDataset)
           .append_record(keys.first, PgCopy{store::format_pg_id(task_.pg.pool, pg_index), task_.osd, keys});
     } else if (failure && (task_.pg.is_metadata_pool || task_.copy_index == 0)) {
-      read_through_librados(comparator);
+      read_through_librados(comparator, /*writes_objects=*/true);
     }
   }
 
@@ -115,50 +122,52 @@ class CopyReader {
   }
 
   void write_batch_digests(const scan::Batch& batch) {
-    uint64_t sum = 0;
+    RangeDigest total{.dirfrag_checksum = batch.counts.checksum, .listed_count = batch.listed_count};
     for_each_digest(batch, [&](const scan::DigestRecord& record) {
-      sum += record.digest;
+      total.sum += record.digest;
+      ++total.summed_count;
       if (!record.data_crc) return;
       context_.get_output(kDataCrcsDataset)
           .append_record(scan::get_manifest_key(task_.pg.pool, record.position),
                          DataCrc{std::string(record.name), record.digest, task_.osd, *record.data_crc,
                                  record.version, task_.copy_index == 0});
     });
-    if (batch.deferred_objects.empty())
-      write_range_digest(batch.next_position, sum, batch.counts.checksum, batch.listed_count);
+    if (batch.deferred_objects.empty()) write_range_digest(batch.next_position, total);
   }
 
-  void write_range_digest(uint64_t next_position, uint64_t sum, uint64_t dirfrag_checksum,
-                          uint64_t listed_count = 0) {
-    context_.get_output(parameters_.range_dataset)
-        .append_record(range_.first, RangeDigest{task_.pg.pg_count, task_.osd, next_position - range_.first,
-                                                 sum, dirfrag_checksum, listed_count});
+  void write_range_digest(uint64_t next_position, RangeDigest digest) {
+    digest.pg_count = task_.pg.pg_count;
+    digest.osd = task_.osd;
+    digest.position_count = next_position - range_.first;
+    context_.get_output(parameters_.range_dataset).append_record(range_.first, digest);
   }
 
   // Only the primary lists objects.
-  void read_through_librados(store::ReplicaComparator& comparator) {
+  void read_through_librados(store::ReplicaComparator& comparator, bool writes_objects) {
     store::OmapPageSizer page_sizer;
     const auto digest_objects = [&](std::span<store::ObjectId> objects, uint64_t next_position) {
       std::vector<store::ReplicaRequest> requests;
+      bool is_complete = true;
       for (store::ObjectId& object : objects) {
-        if (object.rados_namespace.empty() && classify_object(object.name) != scan::ObjectKind::kUnrecognized)
-          requests.push_back({std::move(object.name)});
+        if (classify_object(object.name, object.rados_namespace) == scan::ObjectKind::kUnrecognized) continue;
+        is_complete &= object.rados_namespace.empty();
+        if (object.rados_namespace.empty()) requests.push_back({std::move(object.name)});
       }
       context_.add_counter(kLibradosObjectsCounter, requests.size());
-      uint64_t sum = 0;
-      uint64_t checksum = 0;
-      bool is_complete = true;
+      RangeDigest total;
       for (auto request = requests.begin();
            const auto& digest : comparator.digest_copies(task_.pg.pool, requests, task_.copy_index,
                                                          context_.get_memory_budget() / 2, page_sizer)) {
         const std::string& name = request++->name;
         const store::CopyDigest copy = digest.value_or(store::CopyDigest{});
-        write_digest(name, copy);
-        sum += copy.digest;
+        if (writes_objects) write_digest(name, copy);
+        total.sum += copy.digest;
+        total.summed_count += copy.digest != 0 ? 1 : 0;
         is_complete &= copy.checksum.has_value();
-        if (classify_object(name) == scan::ObjectKind::kDirfrag) checksum += copy.checksum.value_or(0);
+        if (classify_object(name) == scan::ObjectKind::kDirfrag)
+          total.dirfrag_checksum += copy.checksum.value_or(0);
       }
-      if (is_complete) write_range_digest(next_position, sum, checksum);
+      if (is_complete) write_range_digest(next_position, total);
       return advance_range(next_position);
     };
     context_.get_store().list_objects(task_.pg.pool, store::HashRange(range_), [&](store::ListPage& page) {
@@ -166,8 +175,8 @@ class CopyReader {
     });
   }
 
-  scan::ObjectKind classify_object(std::string_view name) const {
-    return scan::classify_object(task_.pg.is_metadata_pool, "", name).kind;
+  scan::ObjectKind classify_object(std::string_view name, std::string_view rados_namespace = "") const {
+    return scan::classify_object(task_.pg.is_metadata_pool, rados_namespace, name).kind;
   }
 
   void write_digest(std::string_view name, store::CopyDigest copy) {
@@ -209,20 +218,28 @@ class DigestStages {
               [&](const store::PgCopies& pg, int32_t) { return pg_ids.contains(pg.pg_id); });
   }
 
-  std::map<std::string, uint64_t> count_equal_copies(const std::set<std::string>& pg_ids) {
+  std::map<std::string, PgSums> sum_data_pgs(const std::set<std::string>& pg_ids, std::string_view purpose,
+                                             bool has_librados_fallback) {
+    if (has_librados_fallback) comparator_.require_readable_replicas(pool_.id);
     is_metadata_pool_ = false;
-    const std::string name = fmt::format("{}.pool{}", kPgFunction, pool_.id);
-    run_stage(name, kPgFunction,
+    const std::string name = fmt::format("{}.{}.pool{}", kPgFunction, purpose, pool_.id);
+    run_stage(name, has_librados_fallback ? kFallbackFunction : kPgFunction,
               [&](const store::PgCopies& pg, int32_t) { return pg_ids.contains(pg.pg_id); });
     read_totals(name);
-    std::map<std::string, uint64_t> counts;
+    std::map<std::string, PgSums> results;
     for (const store::PgCopies& pg : comparator_.list_pg_copies(pool_.id)) {
       const PgRange range{pg.range.first, pg.range.last};
-      if (sums_.contains(range) && are_sums_equal(sums_[range]) &&
-          std::ranges::all_of(pg.osds, [&](int32_t osd) { return has_sum(pg, osd); }))
-        counts[pg.pg_id] = listed_counts_[range];
+      if (!sums_.contains(range) || pg.osds.empty()) continue;
+      const std::map<int32_t, uint64_t>& counts = summed_counts_[range];
+      results[pg.pg_id] = {
+          are_sums_equal(sums_[range]),
+          std::ranges::all_of(pg.osds, [&](int32_t osd) { return has_sum(pg, osd); }),
+          has_sum(pg, pg.osds.front()) &&
+              std::ranges::any_of(
+                  counts, [&](const auto& entry) { return entry.second > counts.at(pg.osds.front()); }),
+          listed_counts_[range]};
     }
-    return counts;
+    return results;
   }
 
  private:
@@ -286,12 +303,14 @@ class DigestStages {
       total.position_count += digest.position_count;
       total.sum += digest.sum;
       total.dirfrag_checksum += digest.dirfrag_checksum;
+      total.summed_count += digest.summed_count;
       total.listed_count += digest.listed_count;
     }
     for (const auto& [copy, total] : totals) {
       const auto& [range, osd] = copy;
       if (total.position_count != uint64_t{range.second} - range.first + 1) continue;
       sums_[range][osd] = total.sum;
+      summed_counts_[range][osd] = total.summed_count;
       listed_counts_[range] = std::max(listed_counts_[range], total.listed_count);
       checksums_[range].insert(total.dirfrag_checksum);
     }
@@ -338,9 +357,10 @@ class DigestStages {
   store::ReplicaComparator& comparator_;
   const store::PoolInfo& pool_;
   const scan::PathParameters& paths_;
-  std::map<PgRange, std::map<int32_t, uint64_t>> sums_;  // Of the complete copies, by OSD.
-  std::map<PgRange, std::set<uint64_t>> checksums_;      // Likewise, of all stages.
-  std::map<PgRange, uint64_t> listed_counts_;            // Their maximum.
+  std::map<PgRange, std::map<int32_t, uint64_t>> sums_;           // Of the complete copies, by OSD.
+  std::map<PgRange, std::map<int32_t, uint64_t>> summed_counts_;  // Likewise.
+  std::map<PgRange, std::set<uint64_t>> checksums_;               // Likewise, of all stages.
+  std::map<PgRange, uint64_t> listed_counts_;                     // Their maximum.
   DigestResult result_;
   bool is_metadata_pool_ = true;
 };
@@ -352,6 +372,9 @@ void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluste
   registry[kPgFunction] = [devices](engine::TaskContext& context) {
     CopyReader(context, devices).write_range_digests();
   };
+  registry[kFallbackFunction] = [&cluster, devices](engine::TaskContext& context) {
+    CopyReader(context, devices).write_range_digests(*cluster.get_replica_comparator());
+  };
   registry[kObjectFunction] = [&cluster, devices](engine::TaskContext& context) {
     CopyReader(context, devices).write_object_digests(*cluster.get_replica_comparator());
   };
@@ -362,12 +385,13 @@ DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaCom
   return DigestStages(coordinator, comparator, pool, paths).digest_replicas();
 }
 
-std::map<std::string, uint64_t> count_equal_copies(engine::Coordinator& coordinator,
-                                                   store::ReplicaComparator& comparator,
-                                                   const store::PoolInfo& pool,
-                                                   const scan::PathParameters& paths,
-                                                   const std::set<std::string>& pg_ids) {
-  return DigestStages(coordinator, comparator, pool, paths).count_equal_copies(pg_ids);
+std::map<std::string, PgSums> sum_data_pgs(engine::Coordinator& coordinator,
+                                           store::ReplicaComparator& comparator, const store::PoolInfo& pool,
+                                           const scan::PathParameters& paths,
+                                           const std::set<std::string>& pg_ids, std::string_view purpose,
+                                           bool has_librados_fallback) {
+  return DigestStages(coordinator, comparator, pool, paths)
+      .sum_data_pgs(pg_ids, purpose, has_librados_fallback);
 }
 
 void digest_data_objects(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,

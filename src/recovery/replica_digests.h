@@ -58,13 +58,22 @@ void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluste
 DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
                              const store::PoolInfo& pool, const scan::PathParameters& paths);
 
-// Returns the object counts of those data PGs of `pg_ids` whose acting OSDs all have readable devices with
-// equal objects.
-std::map<std::string, uint64_t> count_equal_copies(engine::Coordinator& coordinator,
-                                                   store::ReplicaComparator& comparator,
-                                                   const store::PoolInfo& pool,
-                                                   const scan::PathParameters& paths,
-                                                   const std::set<std::string>& pg_ids);
+// Of the copies of a data PG whose devices a worker can read.
+struct PgSums {
+  bool are_equal = false;  // The sums omit whiteouts and other applications' objects.
+  bool has_all_acting_osds = false;
+  bool has_smaller_primary = false;  // Its sum has fewer objects than that of a replica.
+  uint64_t max_listed_count = 0;
+};
+
+// Digests the data PGs `pg_ids`, in a stage whose name has `purpose`. Omits a PG without a readable copy.
+// With `has_librados_fallback`, a primary needs no device access, unless its PG has files in a RADOS
+// namespace.
+std::map<std::string, PgSums> sum_data_pgs(engine::Coordinator& coordinator,
+                                           store::ReplicaComparator& comparator, const store::PoolInfo& pool,
+                                           const scan::PathParameters& paths,
+                                           const std::set<std::string>& pg_ids, std::string_view purpose,
+                                           bool has_librados_fallback);
 
 // Writes to kObjectDigestsDataset the objects of the replicated data PGs `pg_ids`: those of the primaries,
 // and of the replicas whose devices a worker can read.
