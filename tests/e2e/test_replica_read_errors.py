@@ -33,7 +33,7 @@ def test_checksum_errors_in_the_replicas_of_a_damaged_journal_stop_no_osd(start_
 
 
 def test_primary_temp_is_refused_with_the_command_that_removes_it(start_cluster):
-    cluster = start_cluster(osds=3, replicas=3, pgs=1)
+    cluster = start_cluster(osds=3, replicas=3, pgs=1, device_access=False)
     damage.delete_dirfrags(cluster, create_tree(cluster)["/home"].inode)
     pg_id, (_, replica, _) = locate_object(cluster, JOURNAL_OBJECT)
     cluster.run_tool("ceph", "osd", "primary-temp", pg_id, replica)
