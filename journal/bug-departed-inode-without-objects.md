@@ -6,7 +6,8 @@
 
 **Cause.** Its only record was in the journal of its former rank, and its former parent's dirfrag was stored later without it. The planner took that for a deletion, which needs no finding.
 
-**Undecidable.** A `rmdir` in the lost journal leaves the same records as the rename. So does the `unlink` of a symlink or an empty file. A nonempty file differs: its objects are gone only after a purge.
+**Undecidable.** A `rmdir` in the lost journal leaves the same records as the rename. So does the `unlink` of a symlink or an empty file. A file with a stored backtrace differs: its objects are gone only after a purge. The first fix excepted every file with a size, and so missed
+sparse and inline ones, as a tester, a model, showed with `test_departed_sparse_file.py`.
 
 **Fix.** After a journal loss, such an inode gets `link-removed` at its last known path.
 

@@ -8,8 +8,11 @@
 
 | Sign | The filesystem's own history that comes nearest, and stays accepted |
 |---|---|
-| A file's layout names another pool, and a data pool has data with its number | The file's pool was removed. The first pool then has only its backtrace, in an empty object |
+| A file's layout names another pool, and a data pool has data and its own backtrace with that number | The file's pool was removed. The first pool then has only its backtrace, in an empty object |
 | No layout; an inode is newer than the stored one, and has another btime and another name | A client renamed it and set its btime. The rename's event asks for a backtrace until it is stored. If a journal is lost, the sign does not count |
+
+**A regression,** found by a tester, a model, with `test_journal_after_pool_copy.py`. Data alone was the first sign, which refused the own journal after a data pool was copied to a new id. The backtraces in such a copy name the
+former pool. Data without a backtrace is the same in both histories, and decides nothing.
 
 **Undecidable** without a layout and without another name.
 

@@ -9,6 +9,7 @@
 #include "rules/attributes.h"
 #include "rules/fragments.h"
 #include "rules/location/backtrace_checks.h"
+#include "rules/location/committed_versions.h"
 #include "rules/location/inherited_dentries.h"
 #include "rules/location/reused_numbers.h"
 #include "rules/snapshots/snapshot_resolution.h"
@@ -122,19 +123,22 @@ void EvidenceCorrector::mark_implausible_backtraces(InodeEvidence& evidence) con
   }
 }
 
-// An MDS can store an fnode that counts entries which it has only journaled: see committed_versions.h.
+// An MDS can store an fnode that counts entries which it has only journaled: see committed_versions.h. Their
+// changes follow that of every stored entry. Any other absent key is lost, whatever the journals have.
 void EvidenceCorrector::mark_completed_dirfrags(InodeEvidence& evidence) const {
-  if (!settings_.incomplete_journal_ranks.empty() || evidence.journal_fnodes.empty()) return;
+  if (!settings_.incomplete_journal_ranks.empty() || evidence.journal_versions.empty()) return;
   const evidence::InodeSummary* summary = rules::choose_attributes(evidence).summary;
   if (summary == nullptr || !summary->directory) return;
-  std::optional<absl::flat_hash_map<std::string, bool>> journaled_names;
   for (evidence::FragmentSummary& fragment : evidence.fragments) {
-    const auto journaled = evidence.journal_fnodes.find(fragment.frag);
-    if (!fragment.fnode || !rules::lacks_counted_entries(fragment) ||
-        journaled == evidence.journal_fnodes.end() || journaled->second.version < fragment.fnode->version)
-      continue;
-    if (!journaled_names) journaled_names = link_finder_.list_journaled_names(evidence.inode);
-    int64_t entry_count = absl::c_count_if(*journaled_names, [&](const auto& entry) {
+    if (!fragment.fnode || fragment.key_count == 0 || !rules::lacks_counted_entries(fragment)) continue;
+    rules::DirectoryState directory{.fragments = {fragment}};
+    rules::find_committed_versions(evidence, settings_, directory);
+    const uint64_t stored_version =
+        std::max(rules::get_committed_version(directory, fragment), fragment.max_entry_version);
+    if (stored_version >= fragment.fnode->version) continue;
+    const auto journaled_names =
+        link_finder_.list_journaled_names(evidence.inode, stored_version + 1, fragment.fnode->version);
+    uint64_t entry_count = absl::c_count_if(journaled_names, [&](const auto& entry) {
       return entry.second &&
              fragment.frag.contains(cephfs::hash_dentry_name(summary->directory->dir_hash, entry.first));
     });
@@ -142,12 +146,11 @@ void EvidenceCorrector::mark_completed_dirfrags(InodeEvidence& evidence) const {
         context_.get_store(), get_dirfrag_object(settings_.metadata_pool, {evidence.inode, fragment.frag}),
         "", [&](std::string& omap_key, std::string&) {
           const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
-          entry_count += key && key->is_head() && !journaled_names->contains(std::string(key->name)) ? 1 : 0;
+          entry_count += key && key->is_head() && !journaled_names.contains(std::string(key->name)) ? 1 : 0;
         });
-    const cephfs::FragStat& counted = journaled->second.fragstat;
-    fragment.is_completed_by_journals =
-        static_cast<uint64_t>(entry_count) ==
-        static_cast<uint64_t>(counted.file_count) + static_cast<uint64_t>(counted.subdirectory_count);
+    const cephfs::FragStat& counted = fragment.fnode->fragstat;
+    fragment.is_completed_by_journals = entry_count == static_cast<uint64_t>(counted.file_count) +
+                                                           static_cast<uint64_t>(counted.subdirectory_count);
   }
 }
 

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "planner/stages.h"
-#include "rules/files/file_data.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -13,6 +12,16 @@ using Sign = ForeignJournalCheck::Sign;
 
 std::string get_sign_maximum(cephfs::Rank rank, Sign sign, int64_t pool) {
   return fmt::format("journal_origin/{}/{}/{}", rank, static_cast<int>(sign), pool);
+}
+
+// A file's layout cannot change once it has data. The backtrace in a copy of its pool names the original.
+bool has_data_in_other_pool(const evidence::InodeEvidence& evidence, int64_t pool) {
+  return absl::c_any_of(evidence.backtraces, [&](const evidence::OwnBacktrace& backtrace) {
+    return !backtrace.is_corrupt && !backtrace.inode_pool && backtrace.object_pool != pool &&
+           absl::c_any_of(evidence.data_objects, [&](const evidence::DataObject& object) {
+             return object.pool == backtrace.object_pool && object.stat && object.stat->size > 0;
+           });
+  });
 }
 
 // The event of a rename or a creation asks for a backtrace, and stays in the journal until it is stored.
@@ -36,9 +45,7 @@ void ForeignJournalCheck::check_inode(const evidence::InodeEvidence& evidence) {
     report_sign(rank, absl::c_linear_search(settings_.data_pools, journaled.layout.pool) ? Sign::kOwnPool
                                                                                          : Sign::kOtherPool);
   }
-  // A file's layout cannot change once it has data.
-  if (journaled.file_type == DT_REG && !absl::c_linear_search(settings_.data_pools, journaled.layout.pool) &&
-      rules::has_file_data(evidence))
+  if (journaled.file_type == DT_REG && has_data_in_other_pool(evidence, journaled.layout.pool))
     report_sign(rank, Sign::kOtherInode);
   for (const evidence::StoredPrimary& stored : evidence.stored_primaries) {
     if (stored.summary.birth_seconds == journaled.birth_seconds &&

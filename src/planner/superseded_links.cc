@@ -47,10 +47,11 @@ bool SupersededLinkFinder::is_removed_by_journal(const evidence::Claim& link) {
 
 // The source of a rename is journaled twice at one version, and the null dentry is the later one.
 absl::flat_hash_map<std::string, bool> SupersededLinkFinder::list_journaled_names(
-    cephfs::InodeNumber directory) {
+    cephfs::InodeNumber directory, uint64_t first_version, uint64_t last_version) {
   absl::flat_hash_map<std::string, std::pair<uint64_t, bool>> newest;  // The version, and whether it is null.
   read_evidence(reader_, directory, [&](evidence::Evidence&& record) {
-    if (const auto* dentry = std::get_if<evidence::JournalNull>(&record))
+    const auto* dentry = std::get_if<evidence::JournalNull>(&record);
+    if (dentry != nullptr && dentry->version >= first_version && dentry->version <= last_version)
       newest[dentry->name] = std::max(newest[dentry->name], {dentry->version, !dentry->is_replacement});
   });
   absl::flat_hash_map<std::string, bool> names;

@@ -374,11 +374,13 @@ class InodePlacer {
     return is_journaled ? Finding::kDentryRemoved : Finding::kLinkRemoved;
   }
 
-  // The absent objects of a nonempty file show its purge. Any other inode may only have been renamed.
+  // The absent objects of a file that had some show its purge. Any other inode may only have been renamed.
   void report_unrecorded_removal() {
     if (!is_superseded() || primary_decision_->note.finding != Finding::kLinkRemoved ||
-        resolution_.presence != Presence::kJournalOnly ||
-        (resolution_.file_type == DT_REG && resolution_.file.size > 0))
+        resolution_.presence != Presence::kJournalOnly)
+      return;
+    if (resolution_.file_type == DT_REG && resolution_.file.size > 0 && !resolution_.backtrace.is_pending &&
+        (resolution_.summary->flags & InodeSummary::kInlineData) == 0)
       return;
     placement_.link_findings
         .emplace_back(make_group(primary_decision_->parent, primary_decision_->name, nullptr))
