@@ -1,22 +1,13 @@
-# An undersized data PG with a wrong count had no way forward
+# An undersized data PG with a wrong count is refused
 
-**Found by** a tester, a model, with the script that became `test_count_in_undersized_pg.py`. No release has the bug.
+**Open. Found by** a tester, a model, with the script that became `test_count_in_undersized_pg.py`, which is the expected failure. No release has the bug.
 
-**Symptom.** One of three OSDs was down for good, and the other two lacked an object that the PG's statistics count. The job was refused with the advice to run `ceph pg repair`, which Ceph does not do for an undersized PG.
+**Symptom.** One of three OSDs is down for good, and the other two lack an object that the PG's statistics count. The job is refused with the advice to replace that OSD and run `ceph pg repair`, which needs a spare OSD.
 
-**Cause.** The count of listed objects took every deficit for a damaged primary.
+**Cause.** The count of listed objects cannot tell whether the down OSD has the object.
 
-**Fix.** If the OSD was down when the job began, the devices of all remaining copies of that PG are digested. If they are equal, and have no more objects than the scan has listed, no OSD that is up can supply more.
-The job goes on with `replica-unreadable`, which gives the number of objects.
+**An attempt that was undone.** If the OSD was down when the job began, and the devices of all remaining copies were equal and had no more objects than the scan had listed, the job went on with `replica-unreadable`.
+Another tester, a model, then started the down OSD between `plan` and `publish`, as that finding advises. It had a file's last object, and the file was published without it, with exit code 0.
 
-| History with the same deficit | Result |
-|---|---|
-| Only the primary lacks the object | The sums differ: refused |
-| The primary's table is damaged, and it omits objects silently | Its reader meets the wrong checksum: refused |
-| The scanned primary lacked the object, and has since failed | The others have more than was listed: refused |
-| The OSD fails during the job | Refused, so that no fault changes the audit log |
-
-**Cost.** One stage for such PGs only.
-
-**Open** without device access. librados lists only the primary, and can ask a replica only for an object whose name is known. So it cannot tell this history from the first two, in which a repair would overwrite the good copy.
-The refusal's step, to replace the OSD first, needs a spare one.
+Counting again before each write would fix only that history. The object's name is unknown, so no finding can name the file, and an OSD that returns after the publication finds it shortened.
+A refusal loses nothing, so it stays. `test_returned_copy_of_unlisted_object.py` has that history.

@@ -33,21 +33,19 @@ struct ReportParameters {
   bool has_earlier_failure = false;
   bool had_undersized_pg = false;
   std::vector<PgCopy> damaged_copies;
-  std::vector<std::string> deficits;  // OmittedObjects::unavailable_descriptions.
-  NSREBUILD_FIELDS(has_earlier_failure, had_undersized_pg, damaged_copies, deficits)
+  NSREBUILD_FIELDS(has_earlier_failure, had_undersized_pg, damaged_copies)
 };
 
 // Writes one finding for each PG. An OSD that has failed during the job leaves none, because the audit log
 // must not depend on faults; read_unread_replica_pgs names its PGs.
 void report_unread_copies(engine::TaskContext& context) {
-  const auto [has_earlier_failure, had_undersized_pg, damaged_copies, deficits] =
+  const auto [has_earlier_failure, had_undersized_pg, damaged_copies] =
       deserialize<ReportParameters>(context.get_stage_parameters());
   const auto write_finding = [&](std::string detail) {
     context.get_output(rules::kAuditDataset)
         .append_record(0, rules::AuditRecord{.finding = audit::Finding::kReplicaUnreadable,
                                              .detail = std::move(detail)});
   };
-  for (const std::string& deficit : deficits) write_finding(deficit);
   for (const PgCopy& copy : damaged_copies)
     write_finding(
         fmt::format("PG {}: the database of osd.{} is damaged; stop that OSD", copy.pg_id, copy.osd));
@@ -409,37 +407,17 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) {
        .sole_copies =
            had_undersized_pg ? std::vector<PgCopy>() : list_sole_copies(cluster, pools_, unproven_keys)});
   coordinator_.set_value(kRepetitionValue, serialize(RepetitionState{unread.keys}));
-  const std::vector<std::string> deficits = find_omitted_objects().unavailable_descriptions;
-  if (unread.keys.is_empty() && digests_.damaged_copies.empty() && deficits.empty()) return;
-  engine::StageResult result =
-      coordinator_.run_stage({.name = kReportFunction,
-                              .function = kReportFunction,
-                              .progress_label = "plan",
-                              .parameters = serialize(ReportParameters{has_earlier_failure, had_undersized_pg,
-                                                                       digests_.damaged_copies, deficits}),
-                              .joined_inputs = {kUnreadReplicasDataset},
-                              .tasks = {{.description = "unread copies"}}});
+  if (unread.keys.is_empty() && digests_.damaged_copies.empty()) return;
+  engine::StageResult result = coordinator_.run_stage(
+      {.name = kReportFunction,
+       .function = kReportFunction,
+       .progress_label = "plan",
+       .parameters =
+           serialize(ReportParameters{has_earlier_failure, had_undersized_pg, digests_.damaged_copies}),
+       .joined_inputs = {kUnreadReplicasDataset},
+       .tasks = {{.description = "unread copies"}}});
   if (const uint64_t count = result.record_counts[std::string(rules::kAuditDataset)])
     summary.finding_counts[audit::Finding::kReplicaUnreadable] = count;
-}
-
-// Ceph repairs no undersized PG, so its refusal would have no remedy without another OSD.
-std::map<std::string, uint64_t> ReplicaComparison::count_available_objects(
-    store::PoolId pool, std::set<std::string> pg_ids) const {
-  if (down_osds_.empty() || pg_ids.empty() || !pools_.contains(pool) || !wait_for_down_osds()) return {};
-  store::Cluster& cluster = job_.get_backend().cluster;
-  const std::set<std::string> undersized_pg_ids = list_undersized_pgs(cluster, pool);
-  std::erase_if(pg_ids, [&](const std::string& pg_id) { return !undersized_pg_ids.contains(pg_id); });
-  const job::JobParameters& parameters = job_.get_parameters();
-  if (pg_ids.empty() || pool == parameters.settings.metadata_pool) return {};
-  std::map<std::string, uint64_t> counts;
-  for (const auto& [pg_id, sums] :
-       sum_data_pgs(coordinator_, *comparator_, cluster.get_pool(pool),
-                    scan::make_path_parameters(parameters.settings, parameters.scan_options), pg_ids,
-                    "undersized", /*has_librados_fallback=*/false)) {
-    if (sums.are_equal && sums.has_all_acting_osds) counts[pg_id] = sums.max_listed_count;
-  }
-  return counts;
 }
 
 OmittedObjects ReplicaComparison::find_omitted_objects() const {
@@ -451,9 +429,7 @@ OmittedObjects ReplicaComparison::find_omitted_objects() const {
       skipped_pg_ids =
           list_undersized_pgs(job_.get_backend().cluster, job_.get_parameters().settings.metadata_pool);
     const auto totals = deserialize<scan::ScanTotals>(coordinator_.get_value(job::kScanTotalsValue).value());
-    return serialize(
-        list_omitted_objects(coordinator_, job_, totals.listed_object_count, skipped_pg_ids,
-                             std::bind_front(&ReplicaComparison::count_available_objects, this)));
+    return serialize(list_omitted_objects(coordinator_, job_, totals.listed_object_count, skipped_pg_ids));
   }));
 }
 

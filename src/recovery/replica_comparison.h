@@ -37,9 +37,6 @@ class ReplicaComparison {
 
  private:
   bool wait_for_down_osds() const;
-  // See AvailableObjectCounter.
-  std::map<std::string, uint64_t> count_available_objects(store::PoolId pool,
-                                                          std::set<std::string> pg_ids) const;
   // Waits for the digests. Returns the keys at which librados has to compare the copies, and safely can.
   engine::RangeSet wait_for_unproven_keys();
   OmittedObjects find_omitted_objects() const;

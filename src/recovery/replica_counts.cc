@@ -148,15 +148,14 @@ std::vector<std::string> compare_uncounted_pgs(engine::Coordinator& coordinator,
     return {};
   std::set<std::string> pg_ids;
   for (const uint32_t index : pg_indexes) pg_ids.insert(store::format_pg_id(pool, index));
-  const std::map<std::string, PgSums> sums =
-      sum_data_pgs(coordinator, *cluster.get_replica_comparator(), info,
-                   scan::make_path_parameters(parameters.settings, parameters.scan_options), pg_ids,
-                   "uncounted", /*has_librados_fallback=*/!info.erasure_coded);
+  const std::map<std::string, PgCounts> counts =
+      count_data_copies(coordinator, *cluster.get_replica_comparator(), info,
+                        scan::make_path_parameters(parameters.settings, parameters.scan_options), pg_ids);
   std::vector<std::string> omissions;
   store::PoolCounters counters;  // The primary may have no sum, or may have changed since the scan.
   for (const uint32_t index : pg_indexes) {
-    const auto pg = sums.find(store::format_pg_id(pool, index));
-    if (pg == sums.end()) continue;
+    const auto pg = counts.find(store::format_pg_id(pool, index));
+    if (pg == counts.end()) continue;
     if (!pg->second.has_smaller_primary) {
       counters.pgs[index].object_count = pg->second.max_listed_count;
     } else {
@@ -195,8 +194,8 @@ void require_no_omission(const job::RecoveryJob& job, std::vector<std::string> o
 }
 
 OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                    uint64_t listed_object_count, std::set<std::string> skipped_pg_ids,
-                                    const AvailableObjectCounter& count_available_objects) {
+                                    uint64_t listed_object_count,
+                                    const std::set<std::string>& skipped_pg_ids) {
   const scan::PoolStates scanned_states =
       deserialize<scan::PoolBaseline>(coordinator.get_value(job::kScanBaselineValue).value()).states;
   store::Cluster& cluster = job.get_backend().cluster;
@@ -228,28 +227,14 @@ OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job:
     }
     std::set<uint32_t> uncounted_indexes =
         list_uncounted_pgs(untrimmed_pools.at(pool), cluster.get_pool(pool).pg_count, listed_counts);
-    std::set<std::string> pg_ids;
     for (const auto& [index, pg] : counters.pgs) {
-      pg_ids.insert(store::format_pg_id(pool, index));
       uncounted_indexes.erase(index);
+      omitted.descriptions.push_back(fmt::format(
+          "osd.{} listed {} objects of PG {}, whose statistics count {}", scanned.pgs[index].primary_osd,
+          listed_counts[index], store::format_pg_id(pool, index), count_listable_objects(pg)));
     }
     std::ranges::move(compare_uncounted_pgs(coordinator, job, pool, scanned, uncounted_indexes),
                       std::back_inserter(omitted.descriptions));
-    const std::map<std::string, uint64_t> available_counts = count_available_objects(pool, pg_ids);
-    for (const auto& [index, pg] : counters.pgs) {
-      const std::string pg_id = store::format_pg_id(pool, index);
-      const auto available = available_counts.find(pg_id);
-      if (available != available_counts.end() && available->second <= listed_counts[index]) {
-        skipped_pg_ids.insert(pg_id);
-        omitted.unavailable_descriptions.push_back(
-            fmt::format("PG {}: an OSD is down, and the others lack {} objects that its statistics count",
-                        pg_id, count_listable_objects(pg) - listed_counts[index]));
-        continue;
-      }
-      omitted.descriptions.push_back(fmt::format(
-          "osd.{} listed {} objects of PG {}, whose statistics count {}", scanned.pgs[index].primary_osd,
-          listed_counts[index], pg_id, count_listable_objects(pg)));
-    }
   }
   // A device reader counts at one version, so it also covers a PG that was written, and needs no capability.
   for (auto cursor = coordinator.open_cursor(scan::kIncompleteCopiesDataset, {}); cursor->is_valid();

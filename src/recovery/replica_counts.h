@@ -12,20 +12,14 @@ void register_replica_count_task(engine::TaskRegistry& registry, store::Cluster&
 struct OmittedObjects {
   std::vector<std::string> descriptions;  // Of each deficit.
   bool is_total_equal = false;            // Every PG has exact statistics, and the scan has listed their sum.
-  std::vector<std::string> unavailable_descriptions;  // Of each deficit that only a down OSD can have.
-  NSREBUILD_FIELDS(descriptions, is_total_equal, unavailable_descriptions)
+  NSREBUILD_FIELDS(descriptions, is_total_equal)
 };
-
-// Gets the ids of the PGs of a pool that have a deficit. Returns those that lack an OSD, with the number of
-// objects that their other OSDs have.
-using AvailableObjectCounter =
-    std::function<std::map<std::string, uint64_t>(store::PoolId, const std::set<std::string>&)>;
 
 // Compares each PG's listed objects with its statistics, unless it has been written since the scan began, or
 // is among `skipped_pg_ids`.
 OmittedObjects list_omitted_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                    uint64_t listed_object_count, std::set<std::string> skipped_pg_ids,
-                                    const AvailableObjectCounter& count_available_objects);
+                                    uint64_t listed_object_count,
+                                    const std::set<std::string>& skipped_pg_ids);
 
 // Unless `omissions` is empty, refuses `job` until it is replaced.
 void require_no_omission(const job::RecoveryJob& job, std::vector<std::string> omissions);

@@ -218,22 +218,19 @@ class DigestStages {
               [&](const store::PgCopies& pg, int32_t) { return pg_ids.contains(pg.pg_id); });
   }
 
-  std::map<std::string, PgSums> sum_data_pgs(const std::set<std::string>& pg_ids, std::string_view purpose,
-                                             bool has_librados_fallback) {
-    if (has_librados_fallback) comparator_.require_readable_replicas(pool_.id);
+  std::map<std::string, PgCounts> count_data_copies(const std::set<std::string>& pg_ids) {
+    if (!pool_.erasure_coded) comparator_.require_readable_replicas(pool_.id);
     is_metadata_pool_ = false;
-    const std::string name = fmt::format("{}.{}.pool{}", kPgFunction, purpose, pool_.id);
-    run_stage(name, has_librados_fallback ? kFallbackFunction : kPgFunction,
+    const std::string name = fmt::format("{}.pool{}", kPgFunction, pool_.id);
+    run_stage(name, pool_.erasure_coded ? kPgFunction : kFallbackFunction,
               [&](const store::PgCopies& pg, int32_t) { return pg_ids.contains(pg.pg_id); });
     read_totals(name);
-    std::map<std::string, PgSums> results;
+    std::map<std::string, PgCounts> results;
     for (const store::PgCopies& pg : comparator_.list_pg_copies(pool_.id)) {
       const PgRange range{pg.range.first, pg.range.last};
       if (!sums_.contains(range) || pg.osds.empty()) continue;
       const std::map<int32_t, uint64_t>& counts = summed_counts_[range];
       results[pg.pg_id] = {
-          are_sums_equal(sums_[range]),
-          std::ranges::all_of(pg.osds, [&](int32_t osd) { return has_sum(pg, osd); }),
           has_sum(pg, pg.osds.front()) &&
               std::ranges::any_of(
                   counts, [&](const auto& entry) { return entry.second > counts.at(pg.osds.front()); }),
@@ -326,7 +323,7 @@ class DigestStages {
     std::set<std::string_view> hosts;
     for (const store::PgCopies& pg : pgs) {
       hosts.insert(pg.hosts.begin(), pg.hosts.end());
-      if ((is_metadata_pool_ && pg.osds.size() < 2) || pg.osds.empty() ||
+      if (pg.osds.size() < 2 ||
           result_.equal_keys.contains_range(scan::get_manifest_keys(pool_.id, pg.range)))
         continue;
       CopyTask task{.pg = {.pool = pool_.id,
@@ -385,13 +382,12 @@ DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaCom
   return DigestStages(coordinator, comparator, pool, paths).digest_replicas();
 }
 
-std::map<std::string, PgSums> sum_data_pgs(engine::Coordinator& coordinator,
-                                           store::ReplicaComparator& comparator, const store::PoolInfo& pool,
-                                           const scan::PathParameters& paths,
-                                           const std::set<std::string>& pg_ids, std::string_view purpose,
-                                           bool has_librados_fallback) {
-  return DigestStages(coordinator, comparator, pool, paths)
-      .sum_data_pgs(pg_ids, purpose, has_librados_fallback);
+std::map<std::string, PgCounts> count_data_copies(engine::Coordinator& coordinator,
+                                                  store::ReplicaComparator& comparator,
+                                                  const store::PoolInfo& pool,
+                                                  const scan::PathParameters& paths,
+                                                  const std::set<std::string>& pg_ids) {
+  return DigestStages(coordinator, comparator, pool, paths).count_data_copies(pg_ids);
 }
 
 void digest_data_objects(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,

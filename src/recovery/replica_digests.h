@@ -58,22 +58,19 @@ void register_replica_digest_tasks(engine::TaskRegistry& registry, store::Cluste
 DigestResult digest_replicas(engine::Coordinator& coordinator, store::ReplicaComparator& comparator,
                              const store::PoolInfo& pool, const scan::PathParameters& paths);
 
-// Of the copies of a data PG whose devices a worker can read.
-struct PgSums {
-  bool are_equal = false;  // The sums omit whiteouts and other applications' objects.
-  bool has_all_acting_osds = false;
-  bool has_smaller_primary = false;  // Its sum has fewer objects than that of a replica.
+struct PgCounts {
+  // Than a replica, without whiteouts and other applications' objects.
+  bool has_smaller_primary = false;
   uint64_t max_listed_count = 0;
 };
 
-// Digests the data PGs `pg_ids`, in a stage whose name has `purpose`. Omits a PG without a readable copy.
-// With `has_librados_fallback`, a primary needs no device access, unless its PG has files in a RADOS
-// namespace.
-std::map<std::string, PgSums> sum_data_pgs(engine::Coordinator& coordinator,
-                                           store::ReplicaComparator& comparator, const store::PoolInfo& pool,
-                                           const scan::PathParameters& paths,
-                                           const std::set<std::string>& pg_ids, std::string_view purpose,
-                                           bool has_librados_fallback);
+// Counts the objects of the data PGs `pg_ids` on the devices, and omits a PG without a readable copy. A
+// primary needs no device access, unless its PG is erasure-coded or has files in a RADOS namespace.
+std::map<std::string, PgCounts> count_data_copies(engine::Coordinator& coordinator,
+                                                  store::ReplicaComparator& comparator,
+                                                  const store::PoolInfo& pool,
+                                                  const scan::PathParameters& paths,
+                                                  const std::set<std::string>& pg_ids);
 
 // Writes to kObjectDigestsDataset the objects of the replicated data PGs `pg_ids`: those of the primaries,
 // and of the replicas whose devices a worker can read.
