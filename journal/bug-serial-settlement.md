@@ -13,6 +13,9 @@ Single runs on Ceph 16.2.15 at a load average of 150 to 250, of `recover --keep-
 |---|---|---|---|---|---|---|---|
 | 1,000 | 17,481 | 6,401 | 4.1 | 0.7 | 25 | 3.6 | 72 |
 | 10,000 | 156,219 | 45,012 | 30 | 5.9 | 191 | 26 | 116 |
+| 100,000 | | 443,403 | | 58 | | 955, at low priority | 218 |
+
+The mount itself took 78, 125 and 252 MiB, and 17 operations for each file.
 
 **Tests.** `test_reopening_moves_the_removed_files_in_batches` bounds the operations.
 

@@ -9,7 +9,6 @@
 #include "cli/confirmation.h"
 #include "cli/effective_findings.h"
 #include "cli/standard_output.h"
-#include "job/start_time.h"
 #include "recovery/inherited_evidence.h"
 #include "restore/entry_planner.h"
 #include "restore/field_values.h"
@@ -36,12 +35,12 @@ struct RestoreOptions {
 
 // An earlier source takes precedence, and is evidence for a later one.
 std::vector<std::unique_ptr<restore::AttributeSource>> make_sources(
-    RestoreOptions options, const job::RecoveryJob& job, std::span<restore::BackupEvidence> backups,
+    RestoreOptions options, const restore::Incident& incident, std::span<restore::BackupEvidence> backups,
     restore::RepairedState repaired) {
   std::vector<std::unique_ptr<restore::AttributeSource>> sources;
   if (!options.listing_time.empty()) options.listing.time_ns = restore::parse_time(options.listing_time);
   if (!options.listing.path.empty())
-    sources.push_back(restore::make_listing_source(options.listing, job, backups));
+    sources.push_back(restore::make_listing_source(options.listing, incident, backups));
   if (!backups.empty()) sources.push_back(restore::make_backup_source(backups));
   if (options.infers) sources.push_back(restore::make_inference_source(std::move(repaired)));
   return sources;
@@ -73,6 +72,14 @@ void require_served_repair(const job::RecoveryJob& job, const std::string& files
                             filesystem_name),
                 ExitCode::kRefused);
   }
+}
+
+restore::Incident read_incident(const job::RecoveryJob& job) {
+  std::vector<job::RecoveryJob> jobs{job};
+  recovery::for_each_readable_predecessor(job, [&](const job::RecoveryJob& predecessor) {
+    if (predecessor.read_plan_summary()) jobs.push_back(predecessor);
+  });
+  return restore::Incident({jobs.rbegin(), jobs.rend()});
 }
 
 restore::JobLosses read_losses(const CommittedPlan& plan) {
@@ -168,15 +175,15 @@ void run_restore_attributes(const CommonOptions& options, const RestoreOptions& 
     throw Error("name a source: --backup latest, --listing FILE, --infer or several", ExitCode::kUsage);
   const CommittedPlan plan(options);
   require_served_repair(plan.job, options.selector.filesystem_name);
+  const restore::Incident incident = read_incident(plan.job);
   restore::JobLosses losses = read_losses(plan);
   restore::LostInodes inodes = losses.take_inodes();
   const auto name_losses = restore_options.backup_id.empty() ? restore::NameLosses{} : read_name_losses(plan);
   auto backups = restore_options.backup_id.empty() ? std::vector<restore::BackupEvidence>()
                                                    : restore::BackupEvidence::open_backups(
-                                                         plan.job, restore_options.backup_id, name_losses);
-  const auto sources =
-      make_sources(restore_options, plan.job, backups,
-                   {losses.take_ancestor_modes(), job::read_start_time_ns(plan.job).value_or(0)});
+                                                         incident, restore_options.backup_id, name_losses);
+  const auto sources = make_sources(restore_options, incident, backups,
+                                    {losses.take_ancestor_modes(), incident.get_start_time_ns().value_or(0)});
   if (inodes.empty())
     spdlog::warn("job {} has reported no lost attributes; --job selects an earlier one",
                  plan.job.get_number());

@@ -43,7 +43,7 @@ struct ListingOptions {
 };
 
 // Throws Error(kUsage) if the listing has no time. `backups` show the ACLs that it lacks.
-std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options, const job::RecoveryJob& job,
+std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options, const Incident& incident,
                                                      std::span<BackupEvidence> backups);
 // `backups` are newest first. Each has only the inodes that the ones before it lack.
 std::unique_ptr<AttributeSource> make_backup_source(std::span<BackupEvidence> backups);

@@ -7,7 +7,6 @@
 #include "backup/selection.h"
 #include "cephfs/backtrace.h"
 #include "evidence/plausibility.h"
-#include "job/start_time.h"
 #include "restore/acl.h"
 #include "restore/repair_evidence.h"
 
@@ -68,31 +67,37 @@ Attributes get_attributes(const backup::InodeRecord& record) {
   return attributes;
 }
 
-std::vector<BackupEvidence> BackupEvidence::open_backups(const job::RecoveryJob& job, const std::string& id,
+std::vector<BackupEvidence> BackupEvidence::open_backups(const Incident& incident, const std::string& id,
                                                          const NameLosses& losses) {
+  const job::RecoveryJob& job = incident.get_last_job();
   const backup::BackupPool pool =
       backup::open_backup_pool(job.get_backend(), job.get_counter().get_filesystem_name());
   std::vector<BackupEvidence> backups;
   for (backup::Manifest& manifest : select_manifests(pool, job, id))
-    backups.emplace_back(job, backup::BackupReader(pool, std::move(manifest)), losses);
+    backups.emplace_back(incident, backup::BackupReader(pool, std::move(manifest)), losses);
   return backups;
 }
 
-BackupEvidence::BackupEvidence(const job::RecoveryJob& job, backup::BackupReader reader,
-                               const NameLosses& losses)
-    : job_(job),
-      job_start_time_ns_(job::read_start_time_ns(job).value_or(INT64_MAX)),
+BackupEvidence::BackupEvidence(Incident incident, backup::BackupReader reader, const NameLosses& losses)
+    : incident_(std::move(incident)),
       reader_(std::move(reader)),
-      journals_(job.read_plan_summary().value().journals),
-      has_earlier_repair_(has_repair_between(reader_.get_manifest(), job)) {
-  std::erase_if(journals_, [](const evidence::JournalReport& report) {
-    return report.is_purge_queue || (!report.is_header_lost && report.lost_ranges.empty());
+      has_earlier_repair_(has_repair_between(reader_.get_manifest(), incident_.get_last_job())) {
+  // The first job has seen the journals that the backup has read, and may have reset them.
+  incident_.visit_jobs([&](const job::RecoveryJob& job) {
+    if (!backup::is_before_job(reader_.get_manifest(), job)) return false;
+    const plan::PlanSummary summary = job.read_plan_summary().value_or(plan::PlanSummary{});
+    for (const evidence::JournalReport& report : summary.journals) {
+      if (!report.is_purge_queue && (report.is_header_lost || !report.lost_ranges.empty()) &&
+          std::ranges::count(journals_, report.rank, &evidence::JournalReport::rank) == 0)
+        journals_.push_back(report);
+    }
+    return false;
   });
   if (!has_earlier_repair_) find_reset_journals(losses);
 }
 
-// A reset, by a stock tool or by a replaced job, leaves a journal without damage. An intact dirfrag that is
-// older than its record in the backup shows the loss.
+// A reset, by a stock tool or by a job whose state is lost, leaves a journal without damage. An intact
+// dirfrag that is older than its record in the backup shows the loss.
 void BackupEvidence::find_reset_journals(const NameLosses& losses) {
   constexpr size_t kMaxSampledInodeCount = 1024;  // Their keys are hashes.
   std::vector<uint64_t> inodes;
@@ -112,7 +117,7 @@ void BackupEvidence::find_reset_journals(const NameLosses& losses) {
     const backup::JournalState& state = record.journal.value();
     const uint32_t rank = state.update.value().rank;
     if (std::ranges::count(journals_, rank, &evidence::JournalReport::rank) > 0) continue;
-    const uint64_t version = read_fnode_version(job_, job_start_time_ns_, record.names.front()).version;
+    const uint64_t version = read_fnode_version(incident_, record.names.front()).version;
     if (version != 0 && version < state.version) journals_.push_back({.rank = rank, .is_header_lost = true});
   }
 }
@@ -195,10 +200,11 @@ bool BackupEvidence::is_unwritten(const LostInode& lost) const {
 // unflushed.
 bool BackupEvidence::has_only_new_backtrace(const LostInode& lost, const backup::InodeRecord& record) const {
   if (!record.journal) return false;
-  for (const store::PoolId pool : job_.get_parameters().settings.data_pools) {
+  const job::RecoveryJob& job = incident_.get_last_job();
+  for (const store::PoolId pool : job.get_parameters().settings.data_pools) {
     store::ReadResult object;
     try {
-      object = job_.get_backend().store.read_object(
+      object = job.get_backend().store.read_object(
           {.object = {pool, "", cephfs::format_object_name(lost.inode, 0)},
            .xattrs = true,
            .truncate_sequence = true});

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "backup/segment.h"
-#include "job/recovery_job.h"
+#include "restore/incident.h"
 #include "restore/lost_inode.h"
 #include "restore/name_losses.h"
 
@@ -15,13 +15,12 @@ class BackupEvidence {
  public:
   // Returns the backup `id`, or those that "latest" means, newest first. Throws Error(kRefused) if the backup
   // is damaged, is another filesystem's or is from after the job began.
-  static std::vector<BackupEvidence> open_backups(const job::RecoveryJob& job, const std::string& id,
+  static std::vector<BackupEvidence> open_backups(const Incident& incident, const std::string& id,
                                                   const NameLosses& losses);
 
-  BackupEvidence(const job::RecoveryJob& job, backup::BackupReader reader, const NameLosses& losses);
+  BackupEvidence(Incident incident, backup::BackupReader reader, const NameLosses& losses);
 
-  const job::RecoveryJob& get_job() const { return job_; }
-  int64_t get_job_start_time_ns() const { return job_start_time_ns_; }
+  const Incident& get_incident() const { return incident_; }
   const backup::BackupReader& get_reader() const { return reader_; }
   std::string describe_origin() const;
 
@@ -56,8 +55,7 @@ class BackupEvidence {
  private:
   void find_reset_journals(const NameLosses& losses);
 
-  job::RecoveryJob job_;
-  int64_t job_start_time_ns_;  // INT64_MAX if it is unknown.
+  Incident incident_;
   backup::BackupReader reader_;
   std::vector<evidence::JournalReport> journals_;  // Those with a loss.
   bool has_earlier_repair_;  // Since the backup. A repair can free the number of an inode that has left no

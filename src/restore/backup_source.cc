@@ -25,9 +25,10 @@ bool has_outdated_path(const LostInode& lost, const backup::InodeRecord& record,
 
 // The repair guesses a directory's layout from an old backtrace or from its files. One that an administrator
 // has set since stays.
-void replace_guessed_layout(const job::RecoveryJob& job, const LostInode& lost, Proposal& proposal) {
+void replace_guessed_layout(const Incident& incident, const LostInode& lost, Proposal& proposal) {
   const std::optional<std::string> planned =
-      lost.ancestors ? read_planned_layout(job, {lost.ancestors->front(), lost.get_name()}) : std::nullopt;
+      lost.ancestors ? read_planned_layout(incident, {lost.ancestors->front(), lost.get_name()})
+                     : std::nullopt;
   if (planned.value_or(lost.layout) == lost.layout) proposal.replaced_xattrs[kLayoutXattr] = lost.layout;
 }
 
@@ -40,7 +41,7 @@ Decisions::mapped_type decide_inode(const BackupEvidence& backup, const LostUpda
   Proposal proposal{
       .attributes = get_attributes(*record), .origin = backup.describe_origin(), .size = record->size};
   if (!lost.layout.empty() && lost.inode != cephfs::kRootInode)
-    replace_guessed_layout(backup.get_job(), lost, proposal);
+    replace_guessed_layout(backup.get_incident(), lost, proposal);
   if (S_ISLNK(record->mode) && lost.can_become_symlink()) return proposal;
   if ((record->mode & S_IFMT) != lost.file_type) return Reason::kOtherType;
   proposal.attributes.symlink_target.clear();

@@ -28,7 +28,11 @@ class EntryPlanner {
  public:
   EntryPlanner(std::span<BackupEvidence> backups, const NameLosses& losses, const LostInodes& inodes,
                const ParallelMds& mds)
-      : backups_(backups), job_(backups.front().get_job()), inodes_(inodes), mds_(mds), losses_(losses) {}
+      : backups_(backups),
+        incident_(backups.front().get_incident()),
+        inodes_(inodes),
+        mds_(mds),
+        losses_(losses) {}
 
   LostEntries plan_all(const ChangeLog& log) {
     read_log(log);
@@ -61,7 +65,11 @@ class EntryPlanner {
                !(losses_.damaged_directories.contains(parent) || counted_directories_.contains(parent));
       });
     }
-    reported_inodes_ = select_reported_inodes(*job_.get_engine_job().open_datasets(), candidates);
+    reported_inodes_.clear();
+    incident_.visit_jobs([&](const job::RecoveryJob& job) {
+      reported_inodes_.merge(select_reported_inodes(*job.get_engine_job().open_datasets(), candidates));
+      return false;
+    });
     std::map<size_t, std::vector<uint64_t>> absent_by_depth;
     std::vector<uint64_t> existing;
     for (const uint64_t inode : candidates) {
@@ -273,7 +281,7 @@ class EntryPlanner {
     if (recreated_inodes_.contains(name.parent)) return true;
     if (!losses_.damaged_directories.contains(name.parent)) {
       // A version from users' later work shows nothing. A deletion then was in the lost journal too.
-      const FnodeVersion fnode = read_fnode_version(job_, backup_->get_job_start_time_ns(), name);
+      const FnodeVersion fnode = read_fnode_version(incident_, name);
       return fnode.version < record.journal->version ||
              (fnode.is_after_repair && backup_->is_lost_untrimmed(record.journal->creation.value()));
     }
@@ -415,7 +423,7 @@ class EntryPlanner {
 
   std::span<BackupEvidence> backups_;
   BackupEvidence* backup_ = nullptr;  // The one that plan_backup works on.
-  const job::RecoveryJob& job_;
+  const Incident& incident_;
   const LostInodes& inodes_;
   const ParallelMds& mds_;
   const NameLosses& losses_;

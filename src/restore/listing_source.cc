@@ -12,7 +12,6 @@
 
 #include "base/path.h"
 #include "base/text.h"
-#include "job/start_time.h"
 #include "restore/acl.h"
 #include "restore/acl_traces.h"
 #include "restore/attribute_source.h"
@@ -203,14 +202,14 @@ class LineMatcher {
 
 // Returns the inodes of lines without a number that may have had another path when they were listed: their
 // backtrace has a former location of an ancestor, whose ctime is later than the listing.
-std::set<uint64_t> find_moved_inodes(const std::vector<Match>& matches, const job::RecoveryJob& job,
+std::set<uint64_t> find_moved_inodes(const std::vector<Match>& matches, const Incident& incident,
                                      int64_t listing_time_ns, const store::MdsClient& client) {
   std::vector<const LostInode*> inodes;
   for (const Match& match : matches) {
     if (!match.has_inode && match.lost->ancestors) inodes.push_back(match.lost);
   }
   std::set<uint64_t> moved;
-  for_each_prior_backtrace(job, inodes, [&](const LostInode& lost, const cephfs::Backtrace& backtrace) {
+  for_each_prior_backtrace(incident, inodes, [&](const LostInode& lost, const cephfs::Backtrace& backtrace) {
     const std::vector<uint64_t>& ancestors = *lost.ancestors;
     std::filesystem::path path(lost.path);
     for (size_t index = 0; index < std::min(ancestors.size(), backtrace.ancestors.size());
@@ -367,9 +366,9 @@ int64_t read_file_mtime(const std::string& path) {
 
 class ListingSource : public AttributeSource {
  public:
-  ListingSource(ListingOptions options, const job::RecoveryJob& job, std::span<BackupEvidence> backups)
+  ListingSource(ListingOptions options, const Incident& incident, std::span<BackupEvidence> backups)
       : options_(std::move(options)),
-        job_(job),
+        incident_(incident),
         backups_(backups),
         time_ns_(options_.time_ns ? *options_.time_ns : read_file_mtime(options_.path)) {}
 
@@ -391,7 +390,7 @@ class ListingSource : public AttributeSource {
       matcher.add_entry(entry);
     });
     std::vector<Match> matches = matcher.take_matches();
-    const int64_t job_start_time_ns = job::read_start_time_ns(job_).value_or(0);
+    const int64_t job_start_time_ns = incident_.get_start_time_ns().value_or(0);
     const std::set<uint64_t> outdated =
         find_outdated_directories(matcher.get_listed_ancestors(), time_ns_, job_start_time_ns, mds);
     const bool shows_repair = time_ns_ > job_start_time_ns && is_of_repaired_tree(matches);
@@ -408,7 +407,7 @@ class ListingSource : public AttributeSource {
     for (const Match& match : matches) decisions[numbers.emplace_back(match.lost->inode)];
     for (BackupEvidence& backup : backups_) backup.load_records(numbers);
     const MatchChecker checker(inodes, backups_, mds.client, time_ns_, options_.has_no_acls,
-                               find_moved_inodes(matches, job_, time_ns_, mds.client));
+                               find_moved_inodes(matches, incident_, time_ns_, mds.client));
     mds.for_each_index(matches.size(), [&](size_t index) {
       const Match& match = matches[index];
       Decisions::mapped_type& decision = decisions.at(match.lost->inode) = Reason::kMdsError;
@@ -425,16 +424,16 @@ class ListingSource : public AttributeSource {
 
  private:
   ListingOptions options_;
-  const job::RecoveryJob& job_;
+  const Incident& incident_;
   std::span<BackupEvidence> backups_;
   int64_t time_ns_;
 };
 
 }  // namespace
 
-std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options, const job::RecoveryJob& job,
+std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options, const Incident& incident,
                                                      std::span<BackupEvidence> backups) {
-  return std::make_unique<ListingSource>(std::move(options), job, backups);
+  return std::make_unique<ListingSource>(std::move(options), incident, backups);
 }
 
 }  // namespace nsrebuild::restore

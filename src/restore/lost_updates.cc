@@ -51,8 +51,9 @@ std::map<uint64_t, LostUpdate> find_lost_updates(BackupEvidence& backup, std::ve
   std::vector<std::optional<LostUpdate>> results(inodes.size(), LostUpdate::kAccess);
   mds.for_each_index(inodes.size(), [&](size_t index) {
     try_mds_calls(fmt::format("what is below inode {:#x}", inodes[index]), [&] {
-      results[index] = compare_inode(inodes[index], *backup.find_record(inodes[index]),
-                                     backup.get_job_start_time_ns(), mds.client);
+      results[index] =
+          compare_inode(inodes[index], *backup.find_record(inodes[index]),
+                        backup.get_incident().get_start_time_ns().value_or(INT64_MAX), mds.client);
     });
   });
   std::map<uint64_t, LostUpdate> updates;

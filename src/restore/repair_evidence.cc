@@ -45,8 +45,9 @@ void for_each_dirfrag_change(const job::RecoveryJob& job, const backup::DentryNa
 
 }  // namespace
 
-FnodeVersion read_fnode_version(const job::RecoveryJob& job, int64_t job_start_time_ns,
-                                const backup::DentryName& name) {
+FnodeVersion read_fnode_version(const Incident& incident, const backup::DentryName& name) {
+  const job::RecoveryJob& job = incident.get_last_job();
+  const int64_t job_start_time_ns = incident.get_start_time_ns().value_or(INT64_MAX);
   FnodeVersion highest;
   const auto read_frags = [&](const std::set<cephfs::Frag>& frags) {
     std::vector<store::ReadRequest> requests;
@@ -65,32 +66,41 @@ FnodeVersion read_fnode_version(const job::RecoveryJob& job, int64_t job_start_t
   read_frags({cephfs::Frag{}});
   if (highest.version == 0) read_frags(list_possible_frags(name.name));
   if (!highest.is_after_repair) return highest;
-  for_each_dirfrag_change(job, name, [&](const plan::ObjectChange& change) {
-    const auto fnode =
-        evidence::try_decode_fnode(change.omap_header.value_or(plan::ValueChange{}).planned.value_or(""));
-    if (fnode)
-      highest = {highest.is_after_repair ? fnode->version : std::max(highest.version, fnode->version)};
+  incident.visit_jobs([&](const job::RecoveryJob& writer) {
+    for_each_dirfrag_change(writer, name, [&](const plan::ObjectChange& change) {
+      const auto fnode =
+          evidence::try_decode_fnode(change.omap_header.value_or(plan::ValueChange{}).planned.value_or(""));
+      if (fnode)
+        highest = {highest.is_after_repair ? fnode->version : std::max(highest.version, fnode->version)};
+    });
+    return !highest.is_after_repair;
   });
   return highest;
 }
 
-std::optional<std::string> read_planned_layout(const job::RecoveryJob& job, const backup::DentryName& name) {
+std::optional<std::string> read_planned_layout(const Incident& incident, const backup::DentryName& name) {
   std::optional<cephfs::FileLayout> layout;
-  for_each_dirfrag_change(job, name, [&](const plan::ObjectChange& change) {
-    const auto found = change.omap.find(cephfs::format_dentry_key(name.name));
-    if (cephfs::Dentry dentry;
-        found != change.omap.end() &&
-        evidence::try_decode_dentry(found->second.planned.value_or(""), cephfs::kHeadSnapId, dentry))
-      layout = dentry.store.inode.layout;
+  // The last plan with the dentry has decided it.
+  incident.visit_jobs([&](const job::RecoveryJob& job) {
+    for_each_dirfrag_change(job, name, [&](const plan::ObjectChange& change) {
+      const auto found = change.omap.find(cephfs::format_dentry_key(name.name));
+      if (cephfs::Dentry dentry;
+          found != change.omap.end() &&
+          evidence::try_decode_dentry(found->second.planned.value_or(""), cephfs::kHeadSnapId, dentry))
+        layout = dentry.store.inode.layout;
+    });
+    return false;
   });
   if (!layout) return std::nullopt;
   if (layout->pool < 0) return "";
-  return backup::format_layout(*layout, job.get_backend().cluster.get_pool(layout->pool).name);
+  return backup::format_layout(*layout,
+                               incident.get_last_job().get_backend().cluster.get_pool(layout->pool).name);
 }
 
 void for_each_prior_backtrace(
-    const job::RecoveryJob& job, const std::vector<const LostInode*>& inodes,
+    const Incident& incident, const std::vector<const LostInode*>& inodes,
     const std::function<void(const LostInode&, const cephfs::Backtrace&)>& consume) {
+  const job::RecoveryJob& job = incident.get_last_job();
   const evidence::Settings& settings = job.get_parameters().settings;
   for (size_t first = 0; first < inodes.size(); first += kBatchSize) {
     const auto batch = std::span(inodes).subspan(first, std::min(kBatchSize, inodes.size() - first));
@@ -104,9 +114,12 @@ void for_each_prior_backtrace(
            .xattrs = true});
     }
     std::map<store::ObjectId, std::string> values;
-    for_each_change(job, keys, [&](const plan::ObjectChange& change) {
-      if (const auto found = change.xattrs.find(cephfs::kBacktraceXattr); found != change.xattrs.end())
-        values[change.object] = found->second.prior.value_or("");
+    incident.visit_jobs([&](const job::RecoveryJob& writer) {
+      for_each_change(writer, keys, [&](const plan::ObjectChange& change) {
+        if (const auto found = change.xattrs.find(cephfs::kBacktraceXattr); found != change.xattrs.end())
+          values.try_emplace(change.object, found->second.prior.value_or(""));
+      });
+      return false;
     });
     try {
       std::vector<store::ReadResult> results = job.get_backend().store.read_batch(requests);

@@ -1,10 +1,10 @@
-// Reads what the filesystem's objects had before the repair, or after it. Where the job's plan has changed an
+// Reads what the filesystem's objects had before the repair, or after it. Where a job's plan has changed an
 // object, users' later work does not affect the result.
 #pragma once
 
 #include "backup/format.h"
 #include "cephfs/backtrace.h"
-#include "job/recovery_job.h"
+#include "restore/incident.h"
 #include "restore/lost_inode.h"
 
 namespace nsrebuild::restore {
@@ -15,15 +15,14 @@ struct FnodeVersion {
 };
 
 // Returns the highest version of a stored dirfrag to which `name` may belong.
-FnodeVersion read_fnode_version(const job::RecoveryJob& job, int64_t job_start_time_ns,
-                                const backup::DentryName& name);
+FnodeVersion read_fnode_version(const Incident& incident, const backup::DentryName& name);
 
 // Returns the layout that the plan gives the directory at `name`, as the MDS formats it, or an empty string
 // if it gives none. Returns nullopt if the plan does not have that dentry.
-std::optional<std::string> read_planned_layout(const job::RecoveryJob& job, const backup::DentryName& name);
+std::optional<std::string> read_planned_layout(const Incident& incident, const backup::DentryName& name);
 
 // Passes the backtraces that `inodes` had before the repair. It omits those that the key may not read.
-void for_each_prior_backtrace(const job::RecoveryJob& job, const std::vector<const LostInode*>& inodes,
+void for_each_prior_backtrace(const Incident& incident, const std::vector<const LostInode*>& inodes,
                               const std::function<void(const LostInode&, const cephfs::Backtrace&)>& consume);
 
 }  // namespace nsrebuild::restore
