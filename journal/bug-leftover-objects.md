@@ -50,6 +50,13 @@ leaves the same evidence as an append, a reset and a `chmod`. So the rule above 
 
 **Tests.** `test_second_recovery_gives_the_owner_no_leftover_bytes`, and the first three cases of `LostGrowthTest`. The first of those now gives the backtrace a lower version, as a real `chmod` does.
 
+## An empty file of another pool got those bytes
+
+**Found by** the widened workload, seed 465055, where a RADOS namespace happened to make the file root's. **Cause.** After a journal loss, an empty file's layout follows any data with its number. The leftover object was in the first pool,
+and the MDS's copy of the backtrace had given it a later mtime. A lost change of the layout back to that pool differs only in the last writer.
+
+**Fix.** If that object's backtrace names the recorded pool and an MDS is known to have written it last, the layout stays. If the writer is not known, the file follows the data and becomes root's, with `data-uncertain`. **Cost.** No read. **Test.** `test_empty_file_of_another_pool_gives_its_owner_no_leftover_bytes`.
+
 ## A directory became a file with another user's data
 
 **How it showed.** A new directory got the number, and its parent's dirfrag was lost. It returned as a regular file with Alice's bytes, and its children went to lost+found.

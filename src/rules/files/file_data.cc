@@ -559,15 +559,24 @@ void resolve_file_state(const InodeEvidence& evidence, const Settings& settings,
     file.size = summary->size;
     if (summary->file_type == DT_LNK) file.symlink_target = summary->symlink_target;
     if (const cephfs::FileLayout recorded = evidence::expand_layout(summary->layout); !(layout == recorded)) {
-      // The data may be another tenant's, who would also read what the owner writes later.
-      file.is_root_only = choice.follows_data && !recorded.pool_namespace.empty() &&
-                          recorded.pool_namespace != layout.pool_namespace;
+      // The data may be another tenant's, who would also read what the owner writes later. Or the MDS has
+      // written the first pool's copy of the backtrace onto the object of an earlier inode.
+      const bool is_other_tenant =
+          !recorded.pool_namespace.empty() && recorded.pool_namespace != layout.pool_namespace;
+      const bool has_backtrace_copy = absl::c_any_of(evidence.backtraces,
+                                                     [&](const evidence::OwnBacktrace& backtrace) {
+                                                       return backtrace.object_pool == layout.pool &&
+                                                              backtrace.inode_pool == recorded.pool;
+                                                     }) &&
+                                      absl::c_linear_search(settings.data_pools, recorded.pool);
+      file.is_root_only = choice.follows_data && (is_other_tenant || has_backtrace_copy);
       resolution.findings.push_back({Finding::kLayoutChanged, fmt::format("pool {}", layout.pool)});
       if (file.is_root_only) {
         resolution.findings.push_back(
-            {Finding::kDataUncertain, fmt::format("its data is in another RADOS namespace, and may be "
-                                                  "foreign, so it belongs to root instead of uid {}",
-                                                  summary->uid)});
+            {Finding::kDataUncertain,
+             fmt::format(
+                 "its data is in another {}, and may be foreign, so it belongs to root instead of uid {}",
+                 is_other_tenant ? "RADOS namespace" : "pool", summary->uid)});
       }
     }
   }

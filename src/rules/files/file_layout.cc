@@ -59,6 +59,17 @@ bool may_follow_object(const evidence::DataObject& object, const InodeSummary* s
           object.rados_namespace == evidence::expand_layout(summary->layout).pool_namespace);
 }
 
+// Whether an MDS wrote `object` last, with the copy of a backtrace that puts the file into `pool`. Its data
+// is then an earlier inode's.
+bool has_only_backtrace_copy(const InodeEvidence& evidence, const evidence::DataObject& object,
+                             int64_t pool) {
+  return can_hold_backtrace(object) && object.stat && object.stat->writer_id == uint64_t{0} &&
+         !object.stat->is_deep_scrubbed &&
+         absl::c_any_of(evidence.backtraces, [&](const evidence::OwnBacktrace& backtrace) {
+           return backtrace.object_pool == object.pool && backtrace.inode_pool == pool;
+         });
+}
+
 // Returns the first written object that the layout may follow if none is in `layout`, otherwise null.
 const evidence::DataObject* find_data_elsewhere(const InodeEvidence& evidence,
                                                 const cephfs::FileLayout& layout, const InodeSummary* summary,
@@ -67,7 +78,9 @@ const evidence::DataObject* find_data_elsewhere(const InodeEvidence& evidence,
   for (const evidence::DataObject& object : evidence.data_objects) {
     if (!was_written(object)) continue;
     if (is_in_layout(object, layout)) return nullptr;
-    if (elsewhere == nullptr && may_follow_object(object, summary, settings)) elsewhere = &object;
+    if (elsewhere == nullptr && may_follow_object(object, summary, settings) &&
+        !has_only_backtrace_copy(evidence, object, layout.pool))
+      elsewhere = &object;
   }
   return elsewhere;
 }

@@ -47,7 +47,8 @@ def has_leftover_data(evidence, inode):
 def has_grown_into_leftover(evidence, finding, entry):
     """Returns whether `entry` is root's alone, with a finding, and has the bytes of a discarded file."""
     return (
-        (finding["code"], int(finding["inode"], 16)) == ("inode-reused", entry.inode)
+        "belongs to root" in finding.get("detail", "")
+        and int(finding["inode"], 16) == entry.inode
         and (entry.uid, entry.gid, entry.mode) == (0, 0, 0o600)
         and has_leftover_data(evidence, entry.inode)
     )
