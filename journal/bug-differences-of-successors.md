@@ -1,15 +1,36 @@
-# Three differences between a successor and a resumed job
+# Differences between a successor and a resumed job
 
-**Found by** a developer, a model, with `test_replacement_equivalence.py` on real Ceph 16. Each repeated on its crash image, and no longer does.
+**Found by** a developer, a model, with `test_replacement_equivalence.py` on real Ceph 16. 8 of 156 histories differed at 1cb171a8, and a tester had one more, seed 880005.
+
+## Fixed
+
+Each difference repeated on its crash image, and no longer does.
 
 | Seeds | How it showed | Cause | Fix |
 |---|---|---|---|
 | 61064, 61118 | Purged files kept their names, with a false `data-uncertain` | A job without damaged PGs stored no ranges, so its successor took it for one of 0.4.0, and doubted the PG of each object that its plan recreated | A job that has checked absent objects stores the ranges, even if there are none |
 | 61054 | A directory had an older mtime | Its newest mtime was only in a fnode that `publish --subtree` replaced. The inode gets it with the statistics, which were not written | A rewritten leaf keeps that mtime |
 | 61036 | A deleted directory vanished from lost+found and from a snapshot | Only a file's backtrace showed it, which the first job had replaced. The successor kept it deleted, and found nothing that needed it | A deleted directory that the first job has linked counts as a required parent |
+| None: a history made for seed 880005 | Only the successor restored a moved directory in an earlier snapshot, where it had been | A directory whose new `first` is inferred got no inferred dentry at all. The successor read that `first` as recorded | The recorded `first` of a surviving copy dates the earlier snapshots in the first job too |
 
 **Wrong guess.** That the mount's new object had taken a small pool over the threshold for empty PGs. The difference stayed with a `mkdir` as the write.
 
 **Cost,** counted from the code. One write for a job in which some object is absent and no PG is damaged. One for a directory that loses such a fragment and has no other change.
 
-**Tests.** `test_doubt_about_one_file_does_not_mark_its_pg_as_damaged`, and `PublishedSubtreeTest`.
+**Tests.** `test_doubt_about_one_file_does_not_mark_its_pg_as_damaged`, `PublishedSubtreeTest`, and `test_successor_differences.py`.
+
+## Not the replacement's
+
+In seeds 61157 and 61196, the OSDs trimmed the clones of removed snapshots between the two scans, so the evidence of a purge differed. The first passes on its image after a wait for
+the trimming. The second passed when repeated, and a listed object that nobody had removed vanished during that run. Later batches set `nosnaptrim`.
+
+## Open
+
+| Seeds | Difference | State |
+|---|---|---|
+| 61147 | An empty directory is absent from lost+found | The first job has replaced the only backtrace or record that showed it, and has not linked it. Requiring it as a parent, the fix for 61036, needs a claim that the successor no longer has. Inheriting each such planned dentry would also bring back one that a restored journal deletes. It has an expected failure |
+| 880005, 61117, and the rest of 61036 | A snapshot has an inferred name that the resumed job omits, or has another one. Each has `snapshot-entry-inferred` or `snapshot-entries-lost` | The successor infers again, from a `first`, a realm and a path that the first job has written. The last fix above was made for 880005, and did not change it. Three further small histories gave no difference, so only the crash images show it |
+
+The untried fix for the second row is to infer nothing for an inode whose primary dentry the first job has written. It would need to know which dirfrags were already lost then: a later loss must still be repaired.
+
+The load is not in CI. Its crashes vary, so one of these causes would fail it now and then.

@@ -51,5 +51,12 @@ no statistics, and for the PGs that have split since their last scrub.
 ceph-mgr, a loss in a data pool in the last 5 s before the reopening, and a `rados cp` over an existing object during the scan. A `rados cp` over an object without a recorded version is noticed only if
 the OSD map has changed since the scan began and, for file data, the filesystem has no clones.
 
+No stored evidence decides the two cases of that file:
+
+| Lost object | History with the same objects and job state | What would decide it |
+|---|---|---|
+| The mount created it | The mount skipped that range. Its write log is cleared with each acknowledgment, and a later job's manifests never had the object | A durable record before each object's first write: one more serial round trip for each 4 MiB, and a key for each object in the state pool. Not built |
+| An MDS has run since | A client punched a hole, and died before it sent the new ctime. The OSD removes the object at once | Nothing. A doubt for each unchanged inode would make every later incident compare all manifests of a job that was planned and never deleted. Not built |
+
 **Tests.** `test_unfound_after_read_error.py`, `test_unfound_at_start.py`, `test_rados_copy.py`, `test_pg_repair_after_plan.py`, `test_loss_during_publication.py`,
 `test_loss_during_activation.py`, `test_inactive_pg_at_start.py` and `test_lost_later_object.py`.

@@ -121,6 +121,16 @@ The manual says to undo the job first. These ways to disarm the tool were consid
 | Keep the former name as a hard link until the journals are reset | It needs a third pass, and every reader of the dirfrags would have to hide that name |
 | A third interlock in a table that `scan_links` rewrites | `cephfs-table-tool reset` removes it too, and the table is evidence |
 
+**A later attempt** stored a placeholder under the former name with librados, on real Ceph 16, once each. The tool keeps a remote dentry only if the stored fnode is as new as the journal's, so the plan would also have to rewrite
+every such dirfrag. With that, both resets and an MDS:
+
+| Placeholder | Result |
+|---|---|
+| A hard link to the file | Unlinking it keeps the data, but leaves the file with `nlink` 0: a rename of its real name then fails with ENOENT, and the directory cannot be removed |
+| A hard link to no inode | The client did not finish its unmount within 120 s |
+
+Counting the link in `nlink` would need a third pass to remove it again, and the mount, `verify` and each later job would have to hide it. So the product has neither.
+
 **Tests.** `test_recover_dentries_during_job.py` has the first four rows, and the two names of the last. The two losses were each observed once, with the open file table deleted.
 **Wrong guess:** that the former name is always visible. A client does not look it up in a directory that counts no entries.
 

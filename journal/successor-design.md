@@ -32,6 +32,8 @@ With the four mechanisms, 3 of 36 new damaged histories still differed, on real 
 
 Treating every journal-only dentry of a published directory as obsolete would end 5023. It was rejected, because it would drop a symlink whose move to lost+found is unwritten.
 
+[Later batches](bug-differences-of-successors.md) found further causes.
+
 ## Cost
 
 The first job pays one write if a data pool has lost objects. A replacement reads the old plan up to three more times, and a few keys of each

@@ -358,11 +358,14 @@ class EntryLocator {
 
   // Rebuilds the snapshot dentries of lost dirfrags from backtraces. An intact dirfrag proves their absence.
   void restore_lost_dentries() {
-    // A file's backtrace keeps a directory's old name indefinitely, so it does not date the rename.
-    if (entries_.is_first_inferred && resolution_.is_directory()) return;
+    // A file's backtrace keeps a directory's old name indefinitely, so it does not date the rename. A
+    // recorded `first` does, for the snapshots before it.
+    const bool is_undated =
+        entries_.is_first_inferred && !(resolution_.is_directory() && inode_.has_recorded_first());
+    if (is_undated && resolution_.is_directory()) return;
     for (const evidence::CloneBacktrace& backtrace : state_.clone_backtraces)
       restore_lost_dentry(get_entry_location(backtrace), backtrace.range);
-    if (entries_.is_first_inferred) return;
+    if (is_undated) return;
     for (const Claim& claim : resolution_.claims)
       restore_lost_dentry(get_entry_location(claim), {state_.oldest_snap_id});
     for (const evidence::CloneBacktrace& backtrace : state_.clone_backtraces)
