@@ -12,6 +12,8 @@
 
 **Limit.** A job in another state pool, or after the deletion of the pool, has no such record. The objects then equal those of a history without the overwrite or the revert.
 
+**A regression of the first version,** which a tester, a model, showed with `test_cleanup_of_corrupt_plan_value.py`: `cleanup` failed on a corrupt plan summary. Such a job now passes nothing on.
+
 **Cost,** counted from the code. `cleanup` takes one read and one write more, and one write for each 256 KiB of records. A later job takes one read more.
 
 **Tests.** The `cleanup` cases of `test_overwrite_advances_the_mtime_after_an_undone_job` and `test_reverted_journal_is_reported_after_undo`.

@@ -41,6 +41,19 @@ uint64_t read_stored_job_number(const job::RecoveryJob& job, uint64_t last_failu
   return header && header->last_failure_id == last_failure_id ? header->job_number : 0;
 }
 
+// Whether `job` has a readable plan, and no MDS has run since.
+bool has_current_plan(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
+  try {
+    return job.get_parameters().format_version >= 3 && !job.has_mds_run(filesystem) &&
+           job.read_plan_summary();
+  } catch (const store::StoreError&) {
+    throw;
+  } catch (const Error& error) {
+    spdlog::debug("the plan of job {} is unreadable: {}", job.get_number(), error.what());
+    return false;
+  }
+}
+
 // Returns the number of chunks.
 size_t store_chunks(const job::RecoveryJob& job) {
   EarlierPlan plan(job, job.get_number());
@@ -73,8 +86,7 @@ void store_writers_of_deleted_job(const job::RecoveryJob& job) {
       job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
   const bool is_offline = filesystem.up_ranks.empty();
   const uint64_t stored_number = is_offline ? read_stored_job_number(job, filesystem.last_failure_id) : 0;
-  const bool has_records = is_offline && job.get_parameters().format_version >= 3 &&
-                           !job.has_mds_run(filesystem) && job.get_engine_job().get_value(job::kPlanValue);
+  const bool has_records = is_offline && has_current_plan(job, filesystem);
   // The datasets of a job include those of its predecessors.
   if (stored_number > 0 && (!has_records || stored_number >= job.get_number())) return;
   job.get_store().write_object(
