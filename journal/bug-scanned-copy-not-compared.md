@@ -27,11 +27,16 @@ Both checks follow that for outside writes, which explains any difference that a
 | Read the metadata again only after a peering | It misses a bad primary that is down only during the digests |
 | Never scan a replica | The same reads, but before the planner and not beside it |
 
-**Cost.** COST
+**Regressions.** A tester, a model, found three kinds of damage for which the sums of equal copies differed, so that every job was refused. A backtrace with an incompatible header was summed before its object was deferred, and again afterwards.
+The digests included the `parent` xattr of a later fragment, which the scan ignores, and an empty omap key, which librados skips. `test_checksums_of_equal_copies.py` has all three.
+
+**Cost.** A fault-free job has no further stage or read, and hashes each dentry and first object once.
 
 With a dead agent, its OSDs again serve one read for each data object, as in 0.4.0, but beside the planner. The seal waits for that. It was 73 s for one OSD on 496 hosts, and was not measured again.
 On hard drives it can take hours, so a dead agent should be restarted.
 
 **Not covered.** If an OSD is down, RADOS itself serves another copy of a data object. The checksum omits the data of journals and the omaps of tables, so a wrong one is missed if its OSD fails between its read and its digests.
+
+The second is the expected failure `replaced-journal-copy`. Refusing each job whose journal's primary has failed would break P3, and the journals are read in parts by three stages, so their sums cannot be compared with a CRC of whole objects.
 
 **Tests.** `test_replaced_bad_primary.py` and `test_primary_behind_scanned_replica.py`.

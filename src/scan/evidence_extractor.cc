@@ -63,7 +63,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
         directory_(dirfrag.inode),
         object_version_(attributes.version),
         has_backtrace_or_header_(attributes.backtrace || !header.empty()),
-        digest_("", attributes.version, 0) {
+        digest_(cephfs::format_object_name(dirfrag.inode, dirfrag.frag.value), attributes.version,
+                attributes.size) {
     if (attributes.backtrace) digest_.add_xattr(cephfs::kBacktraceXattr, *attributes.backtrace);
     if (attributes.layout) digest_.add_xattr(cephfs::kLayoutXattr, *attributes.layout);
     digest_.add_omap_header(header);
@@ -180,8 +181,6 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
                                           const ObjectAttributes* attributes) {
   const bool is_first = attributes != nullptr && id.index == 0;
   append_to_manifest(totals_.manifest, rados_namespace, id, is_first ? attributes->version : 0);
-  if (attributes != nullptr && !attributes->is_whiteout)
-    totals_.counts.checksum += compute_data_checksum(id, *attributes);
   data_object_.pool = pool_;
   data_object_.rados_namespace = rados_namespace;
   data_object_.index = id.index;
@@ -195,6 +194,8 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
   }
   data_object_.has_layout_xattr = is_first && !attributes->backtrace && attributes->layout;
   if (!is_first || !attributes->backtrace) {
+    if (attributes != nullptr && !attributes->is_whiteout)
+      totals_.counts.checksum += compute_data_checksum(id, *attributes);
     writer_.write_record(id.inode, data_object_);
     return totals_.counts.count_object(is_first ? Category::kDataWithoutBacktrace
                                                 : Category::kDataBeyondFirstObject);
@@ -206,6 +207,8 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
     if (!is_secondary_pool_) throw;
     decode_own_backtrace(id.inode, {.has_loss_marker = attributes->has_loss_marker}, "", true);
   }
+  // Not earlier: an object whose decoding throws is deferred, and visited again.
+  totals_.counts.checksum += compute_data_checksum(id, *attributes);
   if (const auto plain = plain_encoder_.encode_first_object(id.inode, own_backtrace_, data_object_)) {
     writer_.write_payload(id.inode, *plain);
   } else {

@@ -19,11 +19,12 @@ class ObjectDigest {
   void add_omap_entry(std::string_view key, std::string_view value);
 
   uint64_t get_value() const { return attribute_hash_ + evidence_xattr_hash_ + omap_hash_; }
-  // Covers only what the scan reads of a dirfrag: the version, the omap, and the xattrs `parent` and
-  // `layout`.
+  // Covers only what every scan path reads of a dirfrag: the version, the omap without an empty key, and the
+  // xattrs `parent` and `layout` of an object with index 0.
   uint32_t get_checksum() const { return evidence_xattr_hash_ + omap_hash_; }
 
  private:
+  bool is_first_object_;
   uint64_t attribute_hash_;
   uint64_t evidence_xattr_hash_ = 0;
   uint64_t omap_hash_;
