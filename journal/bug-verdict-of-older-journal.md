@@ -20,6 +20,9 @@ before a split and when it drops the dentries of removed snapshots. The clocks o
 **Fix.** The OSD records the last writer, and a job or a mount writes as a client. If a daemon wrote a later dirfrag, the rank's subtrees get `subtree-uncertain`, from the journal's last event on.
 A deep scrub of a replaced job's dirfrag counts as a daemon, which errs toward a doubt. The tree is planned as before: the sign is known only after the inodes are resolved.
 
+**A remainder,** found by a tester, a model, with `test_older_journal_after_undo.py`. An undone job is the last writer, so its successor had no redo list. A job now stores that writer with
+[those of the data objects](last-writer.md), and the successor uses it while the dirfrag has the same mtime.
+
 ## Undecidable
 
 1. The MDS crashed at time T.

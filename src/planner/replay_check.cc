@@ -4,6 +4,7 @@
 
 #include "engine/groups.h"
 #include "planner/dirfrag_reader.h"
+#include "planner/object_writers.h"
 #include "planner/stages.h"
 #include "scan/journal_coverage.h"
 #include "scan/replay_outcome.h"
@@ -90,9 +91,20 @@ void ReplayChecker::check_writers() {
     requests[index].truncate_sequence = true;
   }
   const std::vector<store::ReadResult> results = context_.get_store().read_batch(requests);
+  std::vector<evidence::DataObject> objects(results.size(), {.pool = metadata_pool_});
+  std::vector<InodeObject> inode_objects;
   for (size_t index = 0; index < results.size(); ++index) {
-    if (results[index].exists && results[index].writer_id == 0)
-      context_.raise_maximum(get_outdated_journal_maximum(later_dirfrags_[index].rank), kLaterDirfragOfMds);
+    objects[index].stat = {.mtime_ns = results[index].mtime_ns, .writer_id = results[index].writer_id};
+    inode_objects.push_back({later_dirfrags_[index].dirfrag.inode, &objects[index]});
+  }
+  // An undone job has replaced the writer, and has restored the mtime.
+  ObjectWriters(context_).restore_writers(inode_objects);
+  for (size_t index = 0; index < results.size(); ++index) {
+    const evidence::ObjectStat& stat = *objects[index].stat;
+    if (!results[index].exists || stat.writer_id != uint64_t{0}) continue;
+    context_.raise_maximum(get_outdated_journal_maximum(later_dirfrags_[index].rank), kLaterDirfragOfMds);
+    context_.get_output(kObjectWritersDataset)
+        .append_record(get_inode_key(inode_objects[index].inode), ObjectWriter{metadata_pool_, "", stat});
   }
   later_dirfrags_.clear();
 }
