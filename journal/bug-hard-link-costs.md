@@ -7,10 +7,10 @@ with a damaged journal, `plan` took 0.8 and 32.4 s of CPU. The results were righ
 One task holds all links of an inode: as evidence, as stored links and as remote links, in two sets, and serialized. A decision about a link took 1,064 bytes, for a dentry that only a primary link has.
 That task was [also copied](bug-copies-of-computing-tasks.md).
 
-**Fix of the time.** `LocationIndex` finds those records by parent and name.
+**Fix of the time.** `LocationIndex` finds those records by parent and name. The same cases take 0.5 and 3.4 s.
 
 **Attempt at the memory.** A stored link no longer repeats its address, a decision keeps its dentry on the heap, and one set became a binary search.
-That lowers the cost of a link, but it is still linear: [the figures](../docs/performance.md#memory). A million links fit the default limit.
+200,000 links now take 147 MiB, so the original script passes, and a million take 522 MiB, which fits the default limit. It is still linear.
 
 **Not built: a count in place of the intact links.** Whether a link is intact is known only two stages later, when the names are settled. Even then, these rules need each link:
 the snapshots that reach the inode through its directory, the findings for absent clones, the search for surplus links, the choice of the promoted link, and every removal of a purged file's names.
