@@ -11,13 +11,15 @@ With that trace, such a file is treated as after the loss of its journal. It gro
 
 **Rejected.** Doing that without the trace would close and extend an intact file after an ordinary crash. Copying the object to lost+found needs a new inode with data, which no plan can create yet.
 
-**Undecidable** after a rollback of the metadata pool, or the deletion of the old objects, which leave no such trace:
+**Still open,** with an expected failure, after a rollback of the metadata pool, or the deletion of the old objects, which leave no such trace:
 
 1. A client appends `two` to `one`, the metadata pool is rolled back, and the object is deep-scrubbed.
 2. An ordinary crash leaves another user's object. The next file with that number gets `one`, the MDS writes its backtrace, and the object is deep-scrubbed.
 
 Both leave a closed dentry of size 3, a complete journal, and an object with `onetwo`, the current backtrace, an mtime after the ctime, and an OSD as its last writer. The first needs size 6. The second has no damage, so it must keep
-size 3 and its owner. The size stays, and `data-unreferenced` names the object. `test_scrubbed_bytes_beyond_the_size_are_reported_and_not_given_to_the_owner` runs both.
+size 3 and its owner. The size stays, and `data-unreferenced` names the object. `test_scrubbed_leftover_is_not_given_to_the_owner` has the second.
+
+**Attempt.** Growing the file without the trace made the first pass and the second fail, as predicted. Only a copy of the object in lost+found would serve both, and no plan can write data.
 
 **Cost.** On a filesystem that was once reset, a scrubbed file with an earlier inode's bytes becomes root's too. No further read.
 

@@ -14,13 +14,16 @@ protects only if a source has the same one.
 
 **Cost.** A flag marks the directories with an ACL or a differing `old_inode`. Their dentries are read when a comparison needs them, with a cache of 256; not measured.
 
-**Undecidable.** A directory that only the path of a cephx key hides counts as public. A file is stored in `/shared`, its backtrace names `/private`, and a snapshot has both directories:
+**Still open,** with an expected failure. A directory that only the path of a cephx key hides counts as public. A file is stored in `/shared`, its backtrace names `/private`, and a snapshot has both directories:
 
 1. It was moved, overwritten, and then in the snapshot. A key for `/shared` must not see it there.
 2. It was overwritten, in the snapshot, and then moved. That key must see it, with the new data.
 
-With the journal lost, both leave the same dentry, backtrace and object, and no clone. The entry stays, with `snapshot-entry-inferred`. Knowing the keys would not decide it, and the operator's key cannot read them.
-Clearing the group and other bits of each moved file's copy would close it for good in all earlier snapshots too, and would not stop root on that key's host.
-`test_snapshot_reports_a_file_that_may_have_left_the_path_of_a_key` runs both.
+We ran both: with the journal lost, they leave the same dentry and no clone, and get the same result. Knowing the keys would not decide it, and the operator's key cannot read them.
+
+**Attempt.** Clearing the group and other bits of every moved file's snapshot copy made the test pass. It was not adopted: that closes each such file for good in all earlier snapshots too, also on a site without
+restricted keys, and it does not stop root on the key's host. Only omitting the entry would, which gives up the guarantee that no snapshot loses a stored dentry.
+
+**Wrong guess.** We first listed this as a limit, with a test that asserted the exposure. A reviewer, a model, objected that a safer result exists.
 
 **Test.** `test_moved_file_access.py`.

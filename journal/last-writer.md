@@ -258,6 +258,9 @@ These histories still leave the same object 0, with a client as its last writer 
 
 The recorded mtime stays, and the description of `journal-damaged`, which every such recovery has, says that it may be outdated.
 
+**Attempt.** We looked for a filter that needs no read. After a flush, object 0 was later than the recorded mtime for 100 of 100 unchanged files, so each would need its writer read. The start of the lost
+journal would exclude most of them, but for a destroyed journal it is known only after the inodes are resolved, when nothing remains of an intact file. It stays an expected failure.
+
 No byte, name or permission is affected. The [table of limits](../docs/limits.md) has a row for it.
 
 **Test.** `test_file_overwritten_in_lost_journal_keeps_its_mtime_and_only_the_journal_is_reported`.

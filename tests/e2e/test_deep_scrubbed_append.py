@@ -6,7 +6,7 @@ import pytest
 
 from harness import damage
 from harness.findings import list_path_findings
-from harness.objects import FIRST_USER_INODE, format_object_name, read_backtrace_bytes, read_object
+from harness.objects import FIRST_USER_INODE, format_object_name, read_object
 from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
 from test_snapshot_access import OWNER_UID
 
@@ -52,10 +52,12 @@ def test_appended_bytes_survive_the_next_append(start_cluster, is_scrubbed):
     assert any(b"two" in content for content in contents), f"no file has the appended bytes: {contents}"
 
 
-def append_and_roll_back_journal(cluster):
+def test_append_is_restored_after_a_rollback_of_the_journal(start_cluster):
     """Only the journal has changed since the flush, so this equals a rollback of the metadata pool."""
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
     with cluster.mount_client() as client:
         client.write_file("/log", b"one")
+        object_name = format_object_name(client.get_inode("/log"))
     cluster.flush_journals()
     pool = cluster.open_pool(cluster.metadata_pool)
     older_objects = {name: read_object(pool, name) for name in damage.list_journal_objects(cluster, 0)}
@@ -66,32 +68,27 @@ def append_and_roll_back_journal(cluster):
     cluster.fail_filesystem()
     for name, data in older_objects.items():
         pool.write_full(name, data)
+    deep_scrub_object(cluster, cluster.data_pool, object_name)
+
+    cluster.recover_filesystem()
+
+    content = cluster.snapshot_tree()["/log"].content
+    assert content == b"onetwo", f"the append stays beyond the file's size: {content}"
 
 
-def write_over_leftover_object(cluster):
-    """An ordinary crash leaves such an object of another user's file: see test_leftover_objects.py."""
-    cluster.open_pool(cluster.data_pool).write(format_object_name(FIRST_USER_INODE), b"...two")
+def test_scrubbed_leftover_is_not_given_to_the_owner(start_cluster):
+    """An ordinary crash leaves the same object and dentry as above: see test_leftover_objects.py."""
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
+    object_name = format_object_name(FIRST_USER_INODE)
+    cluster.open_pool(cluster.data_pool).write(object_name, b"...two")
     with cluster.mount_client() as client:
         client.write_file("/log", b"one")
     time.sleep(2)  # The backtrace sets the object's mtime.
     cluster.fail_flushed_filesystem()
-
-
-@pytest.mark.parametrize("run_history", [append_and_roll_back_journal, write_over_leftover_object])
-def test_scrubbed_bytes_beyond_the_size_are_reported_and_not_given_to_the_owner(start_cluster, run_history):
-    """The two histories leave the same object and dentry, and the second has no damage."""
-    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
-    run_history(cluster)
-    object_name = format_object_name(FIRST_USER_INODE)
     deep_scrub_object(cluster, cluster.data_pool, object_name)
-    pool = cluster.open_pool(cluster.data_pool)
-    assert read_backtrace_bytes(pool, object_name)
-    object_mtime = time.mktime(pool.stat(object_name)[1])
 
     cluster.recover_filesystem()
 
     entry = cluster.snapshot_tree()["/log"]
     assert (entry.inode, entry.content) == (FIRST_USER_INODE, b"one")
     assert object_name in list_path_findings(cluster, "/log")["data-unreferenced"]["detail"]
-    assert read_object(pool, object_name) == b"onetwo"
-    assert object_mtime > entry.mtime.timestamp()

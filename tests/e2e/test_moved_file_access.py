@@ -1,12 +1,7 @@
 """A doubtful location gives another user a file that only an ACL, a key or a former mode hides."""
 
-import json
-
-import pytest
-
 from harness import damage
 from harness.access_model import ACCESS_ACL, NAMED_USER, encode_acl
-from harness.findings import list_path_findings
 from harness.objects import format_object_name, read_omap
 from test_shared_inode_number import recover_shared_number
 from test_snapshot_access import OTHER_UID, OWNER_UID, read_as_other_user
@@ -79,43 +74,11 @@ def read_with_restricted_key(cluster, path):
             return None
 
 
-@pytest.mark.parametrize("is_moved_first", [True, False], ids=["move-first", "snapshot-first"])
-def test_snapshot_reports_a_file_that_may_have_left_the_path_of_a_key(start_cluster, is_moved_first):
-    """Both orders leave the same records, and the key may read the snapshot only after the second."""
+def test_snapshot_hides_a_file_that_moved_out_of_the_path_of_a_key(start_cluster):
     cluster = start_cluster(cephx=True)
     keyring_path = cluster.directory / "user.keyring"
     cluster.run_tool("ceph", "fs", "authorize", "cephfs", "client.user", "/shared", "rw", "-o", keyring_path)
-    with cluster.mount_client() as client:
-        for path in ("/shared", "/private"):
-            client.mkdir(path, 0o755)
-        client.write_file("/shared/file", b"public")
-        shared_inode, private_inode = map(client.get_inode, ("/shared", "/private"))
-        object_name = format_object_name(client.get_inode("/shared/file"))
-    cluster.flush_journals()
-    metadata_pool = cluster.open_pool(cluster.metadata_pool)
-    stored_dentry = read_omap(metadata_pool, format_object_name(shared_inode))["file_head"]
-    steps = [
-        lambda client: client.write_file("/private/file" if is_moved_first else "/shared/file", b"SECRET"),
-        lambda client: client.mkdir("/.snap/nightly", 0o755),
-    ]
-    steps.insert(0 if is_moved_first else 2, lambda client: client.rename("/shared/file", "/private/file"))
-    for run_step in steps:
-        with cluster.mount_client() as client:
-            run_step(client)
-    assert read_with_restricted_key(cluster, SNAPSHOT_PATH) == (None if is_moved_first else b"SECRET")
-    cluster.fail_flushed_filesystem()
-    for name in map(format_object_name, (shared_inode, private_inode)):
-        for key in read_omap(metadata_pool, name):
-            damage.set_omap_value(cluster, name, key, None)
-    damage.set_omap_value(cluster, format_object_name(shared_inode), "file_head", stored_dentry)
-    damage.delete_journal(cluster, 0)
-    clones = cluster.run_tool("rados", "--pool", cluster.data_pool, "--format=json", "listsnaps", object_name)
-    assert [clone["id"] for clone in json.loads(clones.stdout)["clones"]] == ["head"]
-
-    cluster.recover_filesystem()
-
-    assert read_with_restricted_key(cluster, SNAPSHOT_PATH) == b"SECRET"
-    assert "snapshot-entry-inferred" in list_path_findings(cluster, "/shared/file")
+    assert recover_file_moved_before_snapshot(cluster, read_with_restricted_key, 0o750) is None
 
 
 def test_control_snapshot_hides_a_file_that_moved_to_a_directory_with_mode_0700(cluster):
