@@ -14,6 +14,10 @@ Counters with an earlier `reported_epoch` are polled for 15 s beyond the period.
 | The stamp `last_fresh` | It is from the OSD's clock |
 | The PG's `version` | Earlier probes raise it too, and librados does not return the version of a probe's log entry |
 
+The first fix covered only sealed jobs. A tester, a model, interrupted a job before its seal, and `recover` missed the object in 2 of 5 runs without any delay. Any request that has not begun the scan now waits too.
+
+**Open.** An uninterrupted job misses a `rados cp` in the last seconds before its seal. The same proof would close that, but adds 7 s to every recovery, for a write that the operator makes beside a running command. A later request notices it.
+
 **Cost.** With such a key, each request after the first has one blocklist command and one more `pg ls` for each pool, and waits for 7 s instead of 10 s if no report is late. A first `recover` has none of that.
 
-**Tests.** That one, and `test_unchanged_pgs_are_not_compared_with_the_operator_key`, which shows that timely reports pass.
+**Tests.** That one, `test_rados_copy_before_seal.py`, and `test_unchanged_pgs_are_not_compared_with_the_operator_key`, which shows that timely reports pass.

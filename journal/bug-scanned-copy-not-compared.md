@@ -30,7 +30,14 @@ Both checks follow that for outside writes, which explains any difference that a
 **Regressions.** A tester, a model, found three kinds of damage for which the sums of equal copies differed, so that every job was refused. A backtrace with an incompatible header was summed before its object was deferred, and again afterwards.
 The digests included the `parent` xattr of a later fragment, which the scan ignores, and an empty omap key, which librados skips. `test_checksums_of_equal_copies.py` has all three.
 
-**Cost.** A fault-free job has no further stage or read, and hashes each dentry and first object once.
+**Cost.** A fault-free job has no further stage or read, and hashes each dentry and first object once. `plan` ran alternately three times on real Ceph 16, with 3 OSDs, 3 replicas and 100,000 objects, on a loaded machine.
+The later build has other changes too, among them the [smaller omap pages](bug-replica-digest-memory.md), which explain the second row by reading. About 100,000 reads of each row are common to all paths.
+
+| Devices | Reads of the OSDs, before | After | CPU of `plan` before, s | After |
+|---|---|---|---|---|
+| All | 103,400 | 103,400 | 3.3 to 4.4 | 2.5 to 3.2 |
+| None | 223,700 | 231,900 | 6.3 to 7.8 | 6.9 to 9.0 |
+| Two of three, as with a dead agent | 108,600 | 136,600 | 4.3 to 5.9 | 5.9 to 7.8 |
 
 With a dead agent, its OSDs again serve one read for each data object, as in 0.4.0, but beside the planner. The seal waits for that. It was 73 s for one OSD on 496 hosts, and was not measured again.
 On hard drives it can take hours, so a dead agent should be restarted.
