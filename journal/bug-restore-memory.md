@@ -22,5 +22,5 @@ must be logged before the first one changes. Each of those would need a sorted t
 
 ## One inode's names
 
-They are looked up one at a time, which is linear (`hard-links`). All of an inode's new names were logged with one write, which would exceed `osd_max_write_size` at a few hundred thousand. A write now has at most 32,768, and after a kill between
-two the rest are `link-uncounted`. That is from reading; no test has so many.
+They are looked up one at a time. With half of 20,000 and 200,000 names lost (`hard-links`), the command took 88 and 244 MiB, and 3.4 and 57 s of CPU time, in single runs under different loads. All of an inode's new names were logged with one write, which would exceed `osd_max_write_size` at a few hundred thousand. A write now has at most 32,768, and after a kill between
+two the rest are `link-uncounted`. That is from reading; no run had more than 100,000.
