@@ -36,3 +36,11 @@ start `chmod 400`, and then sent `chmod 644`:
 
 A delegation delays the other request, but the MDS has queued it by then, and it revokes the exclusive cap at once. Ours follows it, and no call withdraws a request. Checking for the recall first only moves the window.
 The change attribute shows the race only after the other value is gone. `test_chown_between_the_check_and_the_request_is_kept` is an expected failure.
+
+## Open: a killed change of an ACL in a directory that is in use
+
+Seed 7072 of the random test found it. A backup gave a directory 0750. A newer listing's ACL, which keeps the group out and admits one user, was logged, and the command was killed. A new entry then set the ctime, so the repetition reported `changed`, and the group kept its access.
+
+Another history leaves the same attributes, times and log: the change was applied, the owner removed the ACL, and then created an entry. Repeating the change would there admit a user whom she has removed, so that only trades one exposure for another.
+A durable mark while the directory is root's, between its two requests, would decide it, at the cost of a second flush and log write for each batch. That was not built. One command with both sources has no such state.
+`test_acl_of_a_killed_command_is_applied_although_the_directory_was_used` is an expected failure.

@@ -1,7 +1,15 @@
 """The limits of what `restore-attributes` can notice. Some are open bugs: see known_issues/."""
 
+from harness.access_model import ACCESS_ACL, NAMED_USER, encode_acl, list_rights
 from harness.faults import resume_until_exit, start_until_logged
-from harness.restore import COMMAND, create_entries, get_ownership, lose_dirfrags, restore_attributes
+from harness.restore import (
+    COMMAND,
+    create_entries,
+    get_ownership,
+    lose_dirfrags,
+    restore_attributes,
+    write_listing_with_acls,
+)
 
 ALICE, GROUP = 1001, 2001
 
@@ -63,3 +71,20 @@ def test_other_file_with_the_number_of_a_deleted_one_stays_closed(cluster):
         assert client.get_inode("/d/g") == inode
     lose_dirfrags(cluster, ["/d"])
     assert restore_attributes(cluster, "--backup", "latest") == (set(), {"/d/g": "other-inode"})
+
+
+def test_acl_of_a_killed_command_is_applied_although_the_directory_was_used(cluster):
+    create_backup(cluster)
+    with cluster.mount_client() as client:
+        client.setxattr("/d", ACCESS_ACL, encode_acl(7, 0, 0, (NAMED_USER, 5, ALICE + 1)), 0)
+    listing_path = write_listing_with_acls(cluster.directory / "listing.csv", cluster.snapshot_tree())
+    lose_dirfrags(cluster, ["/"])
+    assert "/d" in restore_attributes(cluster, "--backup", "latest")[0]
+    process = start_until_logged(cluster, "logged 1 changes", COMMAND, "--listing", listing_path, "--yes")
+    process.kill()
+    process.wait()
+    restore_attributes(cluster, "--backup", "latest")  # It ends the killed command's session.
+    with cluster.mount_client() as client:
+        client.write_file("/d/new")
+    restore_attributes(cluster, "--listing", listing_path)
+    assert list_rights(cluster.snapshot_tree(), ALICE + 2, [GROUP]) == set(), "the backup's wider mode stays"
