@@ -70,6 +70,25 @@ def test_no_job_infers_a_name_that_a_surviving_dentry_has_ended(cluster):
     compare_with_successor(cluster, "/project/third", "/project/.snap/second")
 
 
+def test_snapshot_of_a_directory_below_an_inferred_one(cluster):
+    """Both have moved since the snapshot, and both of their snapshot dentries are lost."""
+    with cluster.mount_client() as client:
+        for directory in ("/scratch", "/project/first/outer/inner", "/other"):
+            client.make_directories(directory)
+        client.write_file("/project/first/outer/inner/file", b"data")
+        lost_inodes = [client.get_inode(path) for path in ("/project/first", "/project/first/outer")]
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.mkdir("/project/.snap/nightly", 0o755)
+        client.rename("/project/first/outer/inner", "/other/inner")
+        client.rename("/project/first/outer", "/other/outer")
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, *lost_inodes)
+    damage.delete_journal(cluster, 0)
+
+    compare_with_successor(cluster, "/project/first", "/project/.snap/nightly")
+
+
 def test_deleted_directory_that_only_a_backtrace_shows(cluster):
     """The publication moves the directory's file to lost+found, and does not link the directory."""
     cluster.run_mds_command(0, "config set", var="mds_max_purge_files", val=["0"])
