@@ -29,8 +29,12 @@ the trimming. The second passed when repeated, and a listed object that nobody h
 | Seeds | Difference | State |
 |---|---|---|
 | 61147 | An empty directory is absent from lost+found | The first job has replaced the only backtrace or record that showed it, and has not linked it. Requiring it as a parent, the fix for 61036, needs a claim that the successor no longer has. Inheriting each such planned dentry would also bring back one that a restored journal deletes. It has an expected failure |
-| 880005, 61117, and the rest of 61036 | A snapshot has an inferred name that the resumed job omits, or has another one. Each has `snapshot-entry-inferred` or `snapshot-entries-lost` | The successor infers again, from a `first`, a realm and a path that the first job has written. The last fix above was made for 880005, and did not change it. Three further small histories gave no difference, so only the crash images show it |
+| 63021, and by their findings 61117 and the rest of 61036 | A snapshot has an inferred name that the resumed job omits, or has another one. The directory has `snapshot-entries-lost`, or the name `snapshot-entry-inferred` | A directory's inferred snapshot dentry does not make it visible to the job that infers it, so only the successor infers the names below it. A small history shows that, as an expected failure; the seeds were not reduced |
+| 880005 | A snapshot has a directory at a further path, for root only, where it never was | The successor infers again, from a `first` and a realm that the first job has written. The last fix above was made for it, and did not change it. Three small histories gave no difference, so only the crash image shows it |
 
-The untried fix for the second row is to infer nothing for an inode whose primary dentry the first job has written. It would need to know which dirfrags were already lost then: a later loss must still be repaired.
+A prototype for the second row gave a directory's realm a `kBacktrace` link for each older backtrace claim, from `oldest_snap` to its `first`. The small history then passed, as did the unit tests of snapshots and random histories.
+It changes the realm of every moved directory below a lost dirfrag, and no damaged feature history has run with it, so it is not in the product.
+
+The untried fix for the third row is to infer nothing for an inode whose primary dentry the first job has written. It would need to know which dirfrags were already lost then: a later loss must still be repaired.
 
 The load is not in CI. Its crashes vary, so one of these causes would fail it now and then.

@@ -46,6 +46,9 @@ that have no object and lie below a deleted directory now count as replay.
 - A lost key of a snapshot dentry leaves a clone that no dentry covers. So does a file that was moved below the snapshot's directory later, and then deleted, since the purge
   uses the new realm's snapshots. No fnode counts snapshot dentries. Reporting every such clone would deny the verdict to ordinary filesystems, so this stays a known issue.
 
+  A later check on real Ceph 16 did not confirm that. Two such moves, of files from before and after the snapshot, left no clone. A deleted file with hard links was not purged. A prototype reported each inode that has only
+  whiteouts and no claim or snapshot dentry, also with complete journals. It passed the expected failure, and changed no verdict on 6 undamaged crash images. That is too few to exclude false verdicts, so it is not in the product.
+
 ## Cost
 
 One binary search per inode, one read of the inode table per task, and one small record per clean or unjournaled name. A nameless object from an earlier crash now denies the verdict.
