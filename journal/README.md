@@ -46,6 +46,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ## The planner
 
+- [planner-caps](planner-caps.md): The planner's fixed limits
 - [stage-pipeline](stage-pipeline.md): The shape of the pipeline
 - [cycle-detection](cycle-detection.md): Finding cycles and paths without O(log depth) rounds
 - [large-values](large-values.md): Values of any size that Ceph stores
@@ -113,6 +114,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ## Speed and scale
 
+- [skewed-filesystems](skewed-filesystems.md): Memory and time of six shapes at two sizes
 - [one-host-time](one-host-time.md): Where the time goes on one host
 - [baseline](baseline.md): The baseline
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes since 0.2.0 cost
@@ -136,6 +138,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ## Tests and the lab
 
+- [wide-workload](wide-workload.md): The widened feature workload, and what it finds
 - [ci-time](ci-time.md): The time of CI, and tests that depend on the host's speed
 - [fault-tests](fault-tests.md): Scripted faults on real Ceph
 - [flaky-tests](flaky-tests.md): Tests that fail at random, by kind
@@ -162,26 +165,29 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ### Names, renames and versions
 
-[alternate-names](bug-alternate-names.md), [changed-btime](bug-changed-btime.md), [corrupt-mdsdir-backtrace](bug-corrupt-mdsdir-backtrace.md),
-[cycle-before-cut](bug-cycle-before-cut.md), [damaged-backtrace-version](bug-damaged-backtrace-version.md), [damaged-inode-version](bug-damaged-inode-version.md),
-[damaged-version-bytes](bug-damaged-version-bytes.md), [directory-renamed-back](bug-directory-renamed-back.md),
+[access-change-of-next-inode](bug-access-change-of-next-inode.md), [alternate-names](bug-alternate-names.md), [changed-btime](bug-changed-btime.md),
+[corrupt-mdsdir-backtrace](bug-corrupt-mdsdir-backtrace.md), [cycle-before-cut](bug-cycle-before-cut.md), [damaged-backtrace-version](bug-damaged-backtrace-version.md),
+[damaged-inode-version](bug-damaged-inode-version.md), [damaged-version-bytes](bug-damaged-version-bytes.md),
+[departed-inode-without-objects](bug-departed-inode-without-objects.md), [directory-renamed-back](bug-directory-renamed-back.md),
 [duplicated-primary-dentry](bug-duplicated-primary-dentry.md), [export-of-sibling-fragment](bug-export-of-sibling-fragment.md),
-[fnode-ahead-of-entries](bug-fnode-ahead-of-entries.md), [fnode-version-with-lost-import](bug-fnode-version-with-lost-import.md),
-[injected-dentries](bug-injected-dentries.md), [move-into-lost-dirfrag](bug-move-into-lost-dirfrag.md), [obsolete-peer-rename](bug-obsolete-peer-rename.md),
-[outdated-journal-copy](bug-outdated-journal-copy.md), [peer-rename-of-file](bug-peer-rename-of-file.md), [pending-backtrace](bug-pending-backtrace.md),
-[renames-after-data-scan](bug-renames-after-data-scan.md), [second-recovery-statistics](bug-second-recovery-statistics.md),
-[shared-number-of-private-file](bug-shared-number-of-private-file.md), [uncommitted-peer-rename](bug-uncommitted-peer-rename.md), [unknown-rename-destination](bug-unknown-rename-destination.md), [users-lost-found](bug-users-lost-found.md)
+[false-lost-dirfrag](bug-false-lost-dirfrag.md), [fnode-ahead-of-entries](bug-fnode-ahead-of-entries.md),
+[fnode-version-with-lost-import](bug-fnode-version-with-lost-import.md), [injected-dentries](bug-injected-dentries.md),
+[move-into-lost-dirfrag](bug-move-into-lost-dirfrag.md), [obsolete-peer-rename](bug-obsolete-peer-rename.md), [outdated-journal-copy](bug-outdated-journal-copy.md),
+[peer-rename-of-file](bug-peer-rename-of-file.md), [pending-backtrace](bug-pending-backtrace.md), [renames-after-data-scan](bug-renames-after-data-scan.md),
+[second-recovery-statistics](bug-second-recovery-statistics.md), [shared-number-of-private-file](bug-shared-number-of-private-file.md),
+[uncommitted-peer-rename](bug-uncommitted-peer-rename.md), [unknown-rename-destination](bug-unknown-rename-destination.md), [users-lost-found](bug-users-lost-found.md)
 
 ### Deleted files and hard links
 
 [ctime-of-rolled-back-link](bug-ctime-of-rolled-back-link.md), [hard-link-removed-in-lost-journal](bug-hard-link-removed-in-lost-journal.md),
-[link-removed-by-outdated-count](bug-link-removed-by-outdated-count.md), [live-directory-in-deleted-directory](bug-live-directory-in-deleted-directory.md),
-[live-file-called-deleted](bug-live-file-called-deleted.md), [live-file-called-leaked](bug-live-file-called-leaked.md),
-[live-file-in-deleted-directory](bug-live-file-in-deleted-directory.md), [peer-link-in-purged-directory](bug-peer-link-in-purged-directory.md),
-[possibly-deleted-access](bug-possibly-deleted-access.md), [promoted-link-duplicates-inode](bug-promoted-link-duplicates-inode.md),
-[purged-before-export](bug-purged-before-export.md), [purged-directory-counts-as-damage](bug-purged-directory-counts-as-damage.md),
-[purged-entry-of-removed-directory](bug-purged-entry-of-removed-directory.md), [removed-directory-cancels-departed-file](bug-removed-directory-cancels-departed-file.md),
-[removed-peer-link](bug-removed-peer-link.md), [replaced-file-with-link](bug-replaced-file-with-link.md)
+[imported-link-beside-removed-link](bug-imported-link-beside-removed-link.md), [link-removed-by-outdated-count](bug-link-removed-by-outdated-count.md),
+[live-directory-in-deleted-directory](bug-live-directory-in-deleted-directory.md), [live-file-called-deleted](bug-live-file-called-deleted.md),
+[live-file-called-leaked](bug-live-file-called-leaked.md), [live-file-in-deleted-directory](bug-live-file-in-deleted-directory.md),
+[peer-link-in-purged-directory](bug-peer-link-in-purged-directory.md), [possibly-deleted-access](bug-possibly-deleted-access.md),
+[promoted-link-duplicates-inode](bug-promoted-link-duplicates-inode.md), [purged-before-export](bug-purged-before-export.md),
+[purged-directory-counts-as-damage](bug-purged-directory-counts-as-damage.md), [purged-entry-of-removed-directory](bug-purged-entry-of-removed-directory.md),
+[removed-directory-cancels-departed-file](bug-removed-directory-cancels-departed-file.md), [removed-peer-link](bug-removed-peer-link.md),
+[replaced-file-with-link](bug-replaced-file-with-link.md)
 
 ### File sizes, data and times
 
@@ -208,34 +214,40 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 [abandoned-purge-queue](bug-abandoned-purge-queue.md), [committed-rename-after-reset](bug-committed-rename-after-reset.md),
 [damaged-journal-pointer](bug-damaged-journal-pointer.md), [deep-scrubbed-journal](bug-deep-scrubbed-journal.md),
-[discarded-journal-entries](bug-discarded-journal-entries.md), [foreign-purge-queue](bug-foreign-purge-queue.md),
-[journal-expire-position](bug-journal-expire-position.md), [journal-header-object-size](bug-journal-header-object-size.md),
-[journal-in-backup-inode](bug-journal-in-backup-inode.md), [journal-of-other-filesystem](bug-journal-of-other-filesystem.md),
-[leftovers-of-journal-reset](bug-leftovers-of-journal-reset.md), [overwritten-journal-tail](bug-overwritten-journal-tail.md),
-[own-journal-refused](bug-own-journal-refused.md), [queued-purge-of-inactive-rank](bug-queued-purge-of-inactive-rank.md),
-[rank-stopped-by-reset](bug-rank-stopped-by-reset.md), [reset-after-rmdir](bug-reset-after-rmdir.md), [reverted-journal-after-undo](bug-reverted-journal-after-undo.md),
+[discarded-journal-entries](bug-discarded-journal-entries.md), [foreign-journal-without-copies](bug-foreign-journal-without-copies.md),
+[foreign-purge-queue](bug-foreign-purge-queue.md), [journal-expire-position](bug-journal-expire-position.md),
+[journal-header-object-size](bug-journal-header-object-size.md), [journal-in-backup-inode](bug-journal-in-backup-inode.md),
+[journal-of-other-filesystem](bug-journal-of-other-filesystem.md), [leftovers-of-journal-reset](bug-leftovers-of-journal-reset.md),
+[overwritten-journal-tail](bug-overwritten-journal-tail.md), [own-journal-refused](bug-own-journal-refused.md),
+[queued-purge-of-inactive-rank](bug-queued-purge-of-inactive-rank.md), [rank-stopped-by-reset](bug-rank-stopped-by-reset.md),
+[reset-after-rmdir](bug-reset-after-rmdir.md), [reverted-journal-after-undo](bug-reverted-journal-after-undo.md),
 [rewrite-after-journal-reset](bug-rewrite-after-journal-reset.md), [spliced-journal](bug-spliced-journal.md)
 
 ### Memory and time
 
-[journal-memory](bug-journal-memory.md), [long-cycle](bug-long-cycle.md), [long-scan](bug-long-scan.md), [memory-of-large-dirfrags](bug-memory-of-large-dirfrags.md),
-[oversized-xattrs](bug-oversized-xattrs.md), [row-without-location](bug-row-without-location.md), [scattered-inode-numbers](bug-scattered-inode-numbers.md),
-[slow-journal-copies](bug-slow-journal-copies.md), [sparse-file-planning](bug-sparse-file-planning.md)
+[copies-of-computing-tasks](bug-copies-of-computing-tasks.md), [hard-link-costs](bug-hard-link-costs.md), [journal-memory](bug-journal-memory.md),
+[long-cycle](bug-long-cycle.md), [long-scan](bug-long-scan.md), [memory-of-large-dirfrags](bug-memory-of-large-dirfrags.md),
+[open-file-table-memory](bug-open-file-table-memory.md), [oversized-xattrs](bug-oversized-xattrs.md), [rebuilt-directory-memory](bug-rebuilt-directory-memory.md),
+[restore-memory](bug-restore-memory.md), [row-without-location](bug-row-without-location.md), [scattered-inode-numbers](bug-scattered-inode-numbers.md),
+[serial-settlement](bug-serial-settlement.md), [slow-journal-copies](bug-slow-journal-copies.md), [sparse-file-planning](bug-sparse-file-planning.md)
 
 ### Agents, monitors and OSDs
 
 [adopted-revoked-run](bug-adopted-revoked-run.md), [agent-without-monitors](bug-agent-without-monitors.md), [broken-agent](bug-broken-agent.md),
-[changed-monitor-map](bug-changed-monitor-map.md), [class-rate-limit](bug-class-rate-limit.md),
-[crashed-agents-lengthen-timeouts](bug-crashed-agents-lengthen-timeouts.md), [damaged-manifest](bug-damaged-manifest.md),
-[damaged-primary-table](bug-damaged-primary-table.md), [damaged-replica-table](bug-damaged-replica-table.md), [descriptor-limit](bug-descriptor-limit.md),
-[hard-descriptor-limit](bug-hard-descriptor-limit.md), [late-manager-reply](bug-late-manager-reply.md), [manager-tick](bug-manager-tick.md),
+[changed-monitor-map](bug-changed-monitor-map.md), [class-rate-limit](bug-class-rate-limit.md), [client-of-hung-monitor](bug-client-of-hung-monitor.md),
+[count-in-undersized-pg](bug-count-in-undersized-pg.md), [crashed-agents-lengthen-timeouts](bug-crashed-agents-lengthen-timeouts.md),
+[damaged-manifest](bug-damaged-manifest.md), [damaged-primary-table](bug-damaged-primary-table.md), [damaged-replica-table](bug-damaged-replica-table.md),
+[descriptor-limit](bug-descriptor-limit.md), [hard-descriptor-limit](bug-hard-descriptor-limit.md), [late-creation-after-reopening](bug-late-creation-after-reopening.md),
+[late-manager-reply](bug-late-manager-reply.md), [late-statistics](bug-late-statistics.md), [manager-tick](bug-manager-tick.md),
 [outdated-osd-map](bug-outdated-osd-map.md), [overwritten-class-file](bug-overwritten-class-file.md), [partly-cut-off-coordinator](bug-partly-cut-off-coordinator.md),
 [pg-split-during-scan](bug-pg-split-during-scan.md), [primary-behind-scanned-replica](bug-primary-behind-scanned-replica.md),
-[reads-without-deadline](bug-reads-without-deadline.md), [replaced-bad-primary](bug-replaced-bad-primary.md), [replica-data](bug-replica-data.md),
-[replica-digest-memory](bug-replica-digest-memory.md), [replica-read-abort](bug-replica-read-abort.md), [slow-manager-statistics](bug-slow-manager-statistics.md),
-[small-max-write-size](bug-small-max-write-size.md), [unchanged-bad-copy](bug-unchanged-bad-copy.md), [stale-visible-stages](bug-stale-visible-stages.md), [uncounted-replica](bug-uncounted-replica.md),
-[unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md), [unreachable-monitor](bug-unreachable-monitor.md),
-[unread-copy-overwritten](bug-unread-copy-overwritten.md), [wait-after-recreated-pg](bug-wait-after-recreated-pg.md), [write-size](bug-write-size.md)
+[reads-without-deadline](bug-reads-without-deadline.md), [repair-at-metadata-quota](bug-repair-at-metadata-quota.md), [replaced-bad-primary](bug-replaced-bad-primary.md),
+[replica-data](bug-replica-data.md), [replica-digest-memory](bug-replica-digest-memory.md), [replica-read-abort](bug-replica-read-abort.md),
+[scanned-copy-not-compared](bug-scanned-copy-not-compared.md), [slow-manager-statistics](bug-slow-manager-statistics.md),
+[small-max-write-size](bug-small-max-write-size.md), [stale-visible-stages](bug-stale-visible-stages.md), [unchanged-bad-copy](bug-unchanged-bad-copy.md),
+[uncounted-primary](bug-uncounted-primary.md), [uncounted-replica](bug-uncounted-replica.md), [unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md),
+[unreachable-monitor](bug-unreachable-monitor.md), [unread-copy-overwritten](bug-unread-copy-overwritten.md), [wait-after-recreated-pg](bug-wait-after-recreated-pg.md),
+[write-size](bug-write-size.md)
 
 ### Fencing, outside writes and reopening
 
@@ -251,15 +263,19 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ### Replaced jobs and earlier plans
 
-[backtrace-before-dentry](bug-backtrace-before-dentry.md), [damage-hidden-by-repair](bug-damage-hidden-by-repair.md), [earlier-plans](bug-earlier-plans.md),
-[former-stray-after-interrupted-publication](bug-former-stray-after-interrupted-publication.md), [kept-inferred-owners](bug-kept-inferred-owners.md),
-[kept-repair-ended-the-incident](bug-kept-repair-ended-the-incident.md), [old-journal-after-replacement](bug-old-journal-after-replacement.md),
-[options-of-earlier-release](bug-options-of-earlier-release.md), [owner-set-after-inference](bug-owner-set-after-inference.md),
+[appended-fields-without-version](bug-appended-fields-without-version.md), [backtrace-before-dentry](bug-backtrace-before-dentry.md),
+[cleanup-lost-last-writers](bug-cleanup-lost-last-writers.md), [damage-hidden-by-repair](bug-damage-hidden-by-repair.md),
+[differences-of-successors](bug-differences-of-successors.md), [earlier-plans](bug-earlier-plans.md),
+[fnode-version-of-partial-undo](bug-fnode-version-of-partial-undo.md), [former-stray-after-interrupted-publication](bug-former-stray-after-interrupted-publication.md),
+[kept-inferred-owners](bug-kept-inferred-owners.md), [kept-repair-ended-the-incident](bug-kept-repair-ended-the-incident.md),
+[old-journal-after-replacement](bug-old-journal-after-replacement.md), [options-of-earlier-release](bug-options-of-earlier-release.md),
+[overwritten-mount-write](bug-overwritten-mount-write.md), [owner-set-after-inference](bug-owner-set-after-inference.md),
 [partial-purge-after-restart](bug-partial-purge-after-restart.md), [partial-snapshot-repair](bug-partial-snapshot-repair.md),
 [partly-restored-pg](bug-partly-restored-pg.md), [plan-of-earlier-build](bug-plan-of-earlier-build.md), [queued-purge-after-restart](bug-queued-purge-after-restart.md),
 [queued-purge-with-unpublished-directory](bug-queued-purge-with-unpublished-directory.md), [reads-for-inherited-findings](bug-reads-for-inherited-findings.md),
 [refusal-converts-job](bug-refusal-converts-job.md), [stale-job-drops-options](bug-stale-job-drops-options.md), [tied-dentries](bug-tied-dentries.md),
-[undone-damage-after-replacement](bug-undone-damage-after-replacement.md), [unswitched-writes](bug-unswitched-writes.md), [upgraded-agent](bug-upgraded-agent.md)
+[undone-damage-after-replacement](bug-undone-damage-after-replacement.md), [unswitched-writes](bug-unswitched-writes.md), [upgraded-agent](bug-upgraded-agent.md),
+[vanishing-inherited-losses](bug-vanishing-inherited-losses.md)
 
 ### Damaged job state, and finding the job
 
@@ -288,7 +304,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 [inode-leaves-snapshot](bug-inode-leaves-snapshot.md), [journaled-rename-under-snapshot](bug-journaled-rename-under-snapshot.md),
 [live-file-with-snapshot-backtrace](bug-live-file-with-snapshot-backtrace.md), [lost-clones-unreported](bug-lost-clones-unreported.md),
 [lost-data-of-remote-snapshot-dentry](bug-lost-data-of-remote-snapshot-dentry.md), [lost-link-removal](bug-lost-link-removal.md),
-[moved-file-access](bug-moved-file-access.md), [osd-map-removes-live-snapshot](bug-osd-map-removes-live-snapshot.md),
+[lost-snapshot-clones](bug-lost-snapshot-clones.md), [moved-file-access](bug-moved-file-access.md), [osd-map-removes-live-snapshot](bug-osd-map-removes-live-snapshot.md),
 [peer-link-in-snapshot](bug-peer-link-in-snapshot.md), [possibly-deleted-in-snapshot](bug-possibly-deleted-in-snapshot.md),
 [promoted-link-changes-snapshot](bug-promoted-link-changes-snapshot.md), [punched-file-in-snapshot](bug-punched-file-in-snapshot.md),
 [purged-inode-of-invisible-snapshot](bug-purged-inode-of-invisible-snapshot.md), [queued-stray-truncation](bug-queued-stray-truncation.md),
@@ -300,7 +316,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 [snapshot-before-open](bug-snapshot-before-open.md), [snapshot-behind-table-gap](bug-snapshot-behind-table-gap.md),
 [snapshot-id-reused-after-journal-reset](bug-snapshot-id-reused-after-journal-reset.md), [snapshot-loss-without-count](bug-snapshot-loss-without-count.md),
 [snapshot-of-empty-directory-vanishes](bug-snapshot-of-empty-directory-vanishes.md), [snapshot-prepared-before-lost-tail](bug-snapshot-prepared-before-lost-tail.md),
-[subvolume-hard-link](bug-subvolume-hard-link.md)
+[snapshot-repair-of-damaged-plan](bug-snapshot-repair-of-damaged-plan.md), [subvolume-hard-link](bug-subvolume-hard-link.md)
 
 ### Commands, advice and packages
 
@@ -331,12 +347,15 @@ the time at which they were written, and the [manual](../README.md) describes th
 [audit-log-deleted](bug-audit-log-deleted.md), [explain-after-split](bug-explain-after-split.md), [explain-inherited-snapshot](bug-explain-inherited-snapshot.md),
 [explain-snapshot-file](bug-explain-snapshot-file.md), [explain-with-corrupt-predecessor](bug-explain-with-corrupt-predecessor.md),
 [false-findings-without-damage](bug-false-findings-without-damage.md), [false-intact-answers](bug-false-intact-answers.md), [false-no-damage](bug-false-no-damage.md),
-[late-redo-time](bug-late-redo-time.md), [lookup-of-pasted-paths](bug-lookup-of-pasted-paths.md), [lost-found-prefix](bug-lost-found-prefix.md),
-[missing-entry-counts](bug-missing-entry-counts.md), [no-damage-after-export](bug-no-damage-after-export.md),
+[intact-after-later-rename](bug-intact-after-later-rename.md), [late-redo-time](bug-late-redo-time.md), [lookup-of-pasted-paths](bug-lookup-of-pasted-paths.md),
+[lost-found-prefix](bug-lost-found-prefix.md), [middle-name](bug-middle-name.md), [missing-entry-counts](bug-missing-entry-counts.md),
+[nested-bucket-paths](bug-nested-bucket-paths.md), [no-damage-after-export](bug-no-damage-after-export.md),
 [no-damage-for-older-journal](bug-no-damage-for-older-journal.md), [private-name-of-new-directory](bug-private-name-of-new-directory.md),
-[private-names-in-split-reports](bug-private-names-in-split-reports.md), [report-files](bug-report-files.md), [report-of-renamed-bucket](bug-report-of-renamed-bucket.md),
+[private-names-in-split-reports](bug-private-names-in-split-reports.md), [private-path-of-inherited-finding](bug-private-path-of-inherited-finding.md),
+[readers-of-earlier-release](bug-readers-of-earlier-release.md), [report-files](bug-report-files.md), [report-of-renamed-bucket](bug-report-of-renamed-bucket.md),
 [report-of-replaced-job](bug-report-of-replaced-job.md), [report-omits-undecryptable-files](bug-report-omits-undecryptable-files.md),
-[report-with-intact-predecessor](bug-report-with-intact-predecessor.md), [summary-omits-replaced-job](bug-summary-omits-replaced-job.md)
+[report-with-intact-predecessor](bug-report-with-intact-predecessor.md), [split-report-time](bug-split-report-time.md),
+[summary-omits-replaced-job](bug-summary-omits-replaced-job.md), [verdict-of-older-journal](bug-verdict-of-older-journal.md)
 
 ### The mount
 
@@ -375,10 +394,12 @@ the time at which they were written, and the [manual](../README.md) describes th
 ### Backups and `restore-attributes`
 
 [backup-during-split](bug-backup-during-split.md), [backup-identity](bug-backup-identity.md), [backup-of-damaged-metadata](bug-backup-of-damaged-metadata.md),
-[first-backup-fixes](bug-first-backup-fixes.md), [latest-backup-order](bug-latest-backup-order.md),
-[listing-gives-wrong-access](bug-listing-gives-wrong-access.md), [names-that-do-not-return](bug-names-that-do-not-return.md),
-[outdated-source-gives-access](bug-outdated-source-gives-access.md), [restore-ends-at-one-inode](bug-restore-ends-at-one-inode.md),
-[source-precedence](bug-source-precedence.md), [symlink-replacement-race](bug-symlink-replacement-race.md),
+[backup-of-moved-inode](bug-backup-of-moved-inode.md), [first-backup-fixes](bug-first-backup-fixes.md),
+[inference-after-mount-changes](bug-inference-after-mount-changes.md), [latest-backup-order](bug-latest-backup-order.md),
+[listing-below-changed-acl](bug-listing-below-changed-acl.md), [listing-gives-wrong-access](bug-listing-gives-wrong-access.md),
+[names-that-do-not-return](bug-names-that-do-not-return.md), [outdated-source-gives-access](bug-outdated-source-gives-access.md),
+[restore-after-replaced-job](bug-restore-after-replaced-job.md), [restore-ends-at-one-inode](bug-restore-ends-at-one-inode.md),
+[source-precedence](bug-source-precedence.md), [symlink-replacement-race](bug-symlink-replacement-race.md), [unlisted-empty-directory](bug-unlisted-empty-directory.md),
 [users-changes-during-restore](bug-users-changes-during-restore.md)
 
 ### The tests themselves
