@@ -11,6 +11,7 @@ Each difference repeated on its crash image, and no longer does.
 | 61064, 61118 | Purged files kept their names, with a false `data-uncertain` | A job without damaged PGs stored no ranges, so its successor took it for one of 0.4.0, and doubted the PG of each object that its plan recreated | A job that has checked absent objects stores the ranges, even if there are none |
 | 61054 | A directory had an older mtime | Its newest mtime was only in a fnode that `publish --subtree` replaced. The inode gets it with the statistics, which were not written | A rewritten leaf keeps that mtime |
 | 61036 | A deleted directory vanished from lost+found and from a snapshot | Only a file's backtrace showed it, which the first job had replaced. The successor kept it deleted, and found nothing that needed it | A deleted directory that the first job has linked counts as a required parent |
+| 63002, and the rest of 61036 | A snapshot lost the files of a deleted directory | The successor keeps such a directory deleted until it is committed, and so took it for purged, which no snapshot includes | A directory that a replaced job has rebuilt keeps its realm |
 | None: a history made for seed 880005 | Only the successor restored a moved directory in an earlier snapshot, where it had been | A directory whose new `first` is inferred got no inferred dentry at all. The successor read that `first` as recorded | The recorded `first` of a surviving copy dates the earlier snapshots in the first job too |
 
 **Wrong guess.** That the mount's new object had taken a small pool over the threshold for empty PGs. The difference stayed with a `mkdir` as the write.
@@ -29,7 +30,7 @@ the trimming. The second passed when repeated, and a listed object that nobody h
 | Seeds | Difference | State |
 |---|---|---|
 | 61147 | An empty directory is absent from lost+found | The first job has replaced the only backtrace or record that showed it, and has not linked it. Requiring it as a parent, the fix for 61036, needs a claim that the successor no longer has. Inheriting each such planned dentry would also bring back one that a restored journal deletes. It has an expected failure |
-| 63021, and by their findings 61117 and the rest of 61036 | A snapshot has an inferred name that the resumed job omits, or has another one. The directory has `snapshot-entries-lost`, or the name `snapshot-entry-inferred` | A directory's inferred snapshot dentry does not make it visible to the job that infers it, so only the successor infers the names below it. A small history shows that, as an expected failure; the seeds were not reduced |
+| 63021, and by its findings 61117 | A snapshot has an inferred name that the resumed job omits. The directory has `snapshot-entries-lost`, or the name `snapshot-entry-inferred` | A directory's inferred snapshot dentry does not make it visible to the job that infers it, so only the successor infers the names below it. A small history shows that, as an expected failure; the seeds were not reduced |
 | 880005 | A snapshot has a directory at a further path, for root only, where it never was | The successor infers again, from a `first` and a realm that the first job has written. The last fix above was made for it, and did not change it. Three small histories gave no difference, so only the crash image shows it |
 
 A prototype for the second row gave a directory's realm a `kBacktrace` link for each older backtrace claim, from `oldest_snap` to its `first`. The small history then passed, as did the unit tests of snapshots and random histories.

@@ -3,7 +3,7 @@
 import re
 
 from harness import damage
-from harness.objects import format_object_name, read_omap
+from harness.objects import format_object_name, read_backtrace_bytes, read_omap
 from harness.process import wait_until
 from harness.replacement import write_through_mount
 
@@ -87,6 +87,39 @@ def test_snapshot_of_a_directory_below_an_inferred_one(cluster):
     damage.delete_journal(cluster, 0)
 
     compare_with_successor(cluster, "/project/first", "/project/.snap/nightly")
+
+
+def test_snapshot_keeps_the_file_of_a_deleted_directory(cluster):
+    """The publication links the directory beside /urgent/deleted in lost+found, and does not write it."""
+    with cluster.mount_client() as client:
+        for directory in ("/scratch", "/urgent", "/project/run"):
+            client.make_directories(directory)
+        for path in ("/project/run/file", "/urgent/deleted"):
+            client.write_file(path, b"data")
+        run_inode, file_inode, deleted_inode = map(
+            client.get_inode, ("/project/run", "/project/run/file", "/urgent/deleted")
+        )
+    cluster.flush_journals()
+    pool = cluster.open_pool(cluster.data_pool)
+    with cluster.mount_client() as client:
+        client.mkdir("/project/.snap/nightly", 0o755)
+        client.sync_fs()
+        client.unlink("/project/run/file")
+
+    def is_file_purged():
+        return read_backtrace_bytes(pool, format_object_name(file_inode)) is None
+
+    wait_until(is_file_purged, "only a clone has the file", timeout=60, interval=0.2)
+    with cluster.mount_client() as client:
+        client.rmdir("/project/run")
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, run_inode, *range(0x600, 0x60A))
+    damage.delete_objects(cluster, [format_object_name(deleted_inode)], cluster.data_pool)
+    damage.delete_journal(cluster, 0)
+
+    paths = compare_with_successor(cluster, "/urgent", "/project/.snap/nightly")
+
+    assert "/project/.snap/nightly/run/file" in paths
 
 
 def test_deleted_directory_that_only_a_backtrace_shows(cluster):

@@ -298,10 +298,12 @@ void resolve_snapshot_state(const InodeEvidence& evidence, const Settings& setti
 
 std::optional<RealmRecord> make_realm_record(const SnapshotHistory& history, const InodeEvidence& evidence,
                                              const Resolution& resolution) {
-  // The MDS purges a directory only once no snapshot includes it.
-  if (evidence.is_deleted) return std::nullopt;
   const SnapshotState& state = resolution.snapshots;
   const std::optional<InodeSummary>& summary = resolution.summary;
+  // The MDS purges a directory only once no snapshot includes it. One that a replaced job has rebuilt in
+  // lost+found counts as deleted too, but has the realm that this job gave it.
+  if (evidence.is_deleted && !(summary && (summary->flags & InodeSummary::kSubstituteAttributes) != 0))
+    return std::nullopt;
   RealmRecord record{.has_lost_entries = state.has_lost_entries};
   if (summary) {
     if (summary->versions) record.snap_ids = summary->versions->past_parent_snap_ids;
