@@ -12,7 +12,7 @@
 | No layout; an inode is newer than the stored one, and has another btime and another name | A client renamed it and set its btime. The rename's event asks for a backtrace until it is stored. If a journal is lost, the sign does not count |
 
 **A regression,** found by a tester, a model, with `test_journal_after_pool_copy.py`. Data alone was the first sign, which refused the own journal after a data pool was copied to a new id. The backtraces in such a copy name the
-former pool. Data without a backtrace is the same in both histories, and decides nothing.
+former pool. Data without a backtrace is the same in both histories, and decides nothing. A replaced job rewrites those backtraces (`test_successor_after_pool_copy.py`), so one inode with its stored btime now outweighs every sign.
 
 **Undecidable** without a layout and without another name.
 

@@ -50,12 +50,17 @@ leaves the same evidence as an append, a reset and a `chmod`. So the rule above 
 
 **Tests.** `test_second_recovery_gives_the_owner_no_leftover_bytes`, and the first three cases of `LostGrowthTest`. The first of those now gives the backtrace a lower version, as a real `chmod` does.
 
+**A regression and a remainder,** found by a tester, a model, with `test_append_in_second_of_rename.py` and `test_leftover_after_mount_rename.py`. The first version compared rounded seconds, and so dropped an append in the second of a rename.
+The comparison is now exact. The mount writes a backtrace just after it has set the ctime, so its own mtime counts too, within a minute. An append that a killed mount had not recorded in that minute is then `data-unreferenced`.
+
 ## An empty file of another pool got those bytes
 
 **Found by** the widened workload, seed 465055, where a RADOS namespace happened to make the file root's. **Cause.** After a journal loss, an empty file's layout follows any data with its number. The leftover object was in the first pool,
 and the MDS's copy of the backtrace had given it a later mtime. A lost change of the layout back to that pool differs only in the last writer.
 
 **Fix.** If that object's backtrace names the recorded pool and an MDS is known to have written it last, the layout stays. If the writer is not known, the file follows the data and becomes root's, with `data-uncertain`. **Cost.** No read. **Test.** `test_empty_file_of_another_pool_gives_its_owner_no_leftover_bytes`.
+
+The same tester showed with `test_leftover_in_other_pool.py` that the loss of an unrelated rank's journal was enough. The layout of a file that a complete journal covers now stays.
 
 ## A directory became a file with another user's data
 

@@ -23,6 +23,8 @@ A deep scrub of a replaced job's dirfrag counts as a daemon, which errs toward a
 **A remainder,** found by a tester, a model, with `test_older_journal_after_undo.py`. An undone job is the last writer, so its successor had no redo list. A job now stores that writer with
 [those of the data objects](last-writer.md), and the successor uses it while the dirfrag has the same mtime.
 
+**A regression,** found by a tester, a model, with `test_redo_after_own_journal_reset.py`. A journal that a job has emptied starts with fnodes of version 0, so every dirfrag was later, and a successor listed all work to redo. Those give no redo list.
+
 ## Undecidable
 
 1. The MDS crashed at time T.

@@ -49,8 +49,10 @@ void ForeignJournalCheck::check_inode(const evidence::InodeEvidence& evidence) {
     report_sign(rank, Sign::kOtherInode);
   for (const evidence::StoredPrimary& stored : evidence.stored_primaries) {
     if (stored.summary.birth_seconds == journaled.birth_seconds &&
-        stored.summary.birth_nanoseconds == journaled.birth_nanoseconds)
+        stored.summary.birth_nanoseconds == journaled.birth_nanoseconds) {
+      if (journaled.birth_seconds != 0) report_sign(rank, Sign::kSameInode);
       continue;
+    }
     report_sign(rank, Sign::kOtherInode);
     if (settings_.incomplete_journal_ranks.empty() && has_unjournaled_rename(evidence, stored))
       report_sign(rank, Sign::kUnrelatedInode);
@@ -68,6 +70,7 @@ void require_no_foreign_journal(const engine::StageResult& resolved, const evide
     const auto has_sign = [&](Sign sign, int64_t pool = ForeignJournalCheck::kNoPool) {
       return get_count(resolved.maxima, get_sign_maximum(rank, sign, pool)) > 0;
     };
+    if (has_sign(Sign::kSameInode)) continue;
     bool has_own_pool = has_sign(Sign::kOwnPool);
     bool has_other_pool = has_sign(Sign::kOtherPool);
     for (const auto& [pool, name] : settings.detached_pools) {

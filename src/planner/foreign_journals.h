@@ -16,7 +16,7 @@ namespace nsrebuild::planner {
 // For resolve_inodes. It reports through the stage's maxima.
 class ForeignJournalCheck {
  public:
-  enum class Sign : uint8_t { kOwnPool, kOtherPool, kOtherInode, kDetachedPool, kUnrelatedInode };
+  enum class Sign : uint8_t { kOwnPool, kOtherPool, kOtherInode, kDetachedPool, kUnrelatedInode, kSameInode };
   static constexpr int64_t kNoPool = -1;  // Only kDetachedPool is reported per pool.
 
   ForeignJournalCheck(engine::TaskContext& context, const evidence::Settings& settings)
@@ -35,6 +35,7 @@ class ForeignJournalCheck {
 // Throws Error(kRefused) if a journal's layouts name only other pools than the data pools, and one of its
 // inodes has another btime than the stored one, or data in a data pool. A removed pool or a changed btime
 // explains only one of these. Without layouts, it takes another btime and a name that no rename explains.
+// One inode with its stored btime outweighs all of these.
 // A detached pool counts as a data pool unless `pool_owners` gives it to another existing filesystem.
 void require_no_foreign_journal(const engine::StageResult& resolved, const evidence::Settings& settings,
                                 const PoolOwners& pool_owners);

@@ -69,7 +69,9 @@ void ReplayChecker::check_dirfrags(const evidence::InodeEvidence& evidence) {
     const cephfs::DirfragId dirfrag{evidence.inode, stored.frag};
     const auto report_rank = [&](cephfs::Rank rank) {
       context_.raise_maximum(get_outdated_journal_maximum(rank), kLaterDirfrag);
-      later_dirfrags_.push_back({rank, dirfrag});
+      // The first event of a journal that a recovery has emptied has fnodes of version 0, which are no
+      // copies.
+      if (journaled->second.version > 0) later_dirfrags_.push_back({rank, dirfrag});
     };
     load_coverage();
     if (const auto root = subtree_ranks_->find(dirfrag); root != subtree_ranks_->end())

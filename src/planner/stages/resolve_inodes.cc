@@ -215,7 +215,9 @@ class InodeResolver {
       needed_stats = rules::list_needed_stats(evidence, settings_);
     }
     if (needed_stats.empty() && rules::needs_write_ceiling(evidence, settings_)) {
-      evidence.write_ceiling = rules::get_write_ceiling(corrector_.read_newest_inode(evidence));
+      const cephfs::Inode inode = corrector_.read_newest_inode(evidence);
+      evidence.write_ceiling = rules::get_write_ceiling(inode);
+      rules::attribute_mtime_to_backtrace(inode, evidence);
       needed_stats = rules::list_needed_stats(evidence, settings_);
     }
     if (needed_stats.empty() && rules::may_have_scrubbed_append(evidence, settings_) &&

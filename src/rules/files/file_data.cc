@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "evidence/own_mtime.h"
 #include "rules/attributes.h"
 #include "rules/files/file_layout.h"
 #include "rules/files/open_file_mtime.h"
@@ -18,7 +19,8 @@ namespace {
 
 // A whiteout that was not read may have a higher truncate_seq than the objects.
 constexpr uint32_t kTruncateSequenceStep = 1U << 20;
-constexpr size_t kMaxListedObjectCount = 3;  // A finding names this many unreferenced objects.
+constexpr size_t kMaxListedObjectCount = 3;          // A finding names this many unreferenced objects.
+constexpr uint32_t kMaxMountWriteDelaySeconds = 60;  // From setting a ctime to writing the backtrace.
 constexpr uint32_t kTruncating = InodeSummary::kTruncatePending | InodeSummary::kTruncateUntrimmed;
 
 // The objects of the layout from the last one down to the last object set that holds data, and object 0.
@@ -216,16 +218,6 @@ class DataEndFinder {
     return cephfs::get_object_end_offset(layout_, object.index, 1) > summary_->size;
   }
 
-  // Whether the backtrace has the change of a ctime that follows the object's mtime. An earlier recovery has
-  // then written it, which keeps the mtime of the MDS's previous backtrace write, and replaces that writer.
-  bool has_later_backtrace(const evidence::DataObject& object) const {
-    return evidence::round_up_seconds(evidence::make_time(object.stat->mtime_ns)) <=
-               summary_->ctime_ceiling &&
-           absl::c_any_of(evidence_.backtraces, [&](const evidence::OwnBacktrace& backtrace) {
-             return backtrace.object_pool == object.pool && backtrace.version == summary_->version;
-           });
-  }
-
   // That shows a rollback of the metadata pool, or a journal reset. Earlier bytes are of a former user of the
   // inode number, or a recorded write has superseded them. If an MDS wrote last, it wrote a backtrace, and
   // none is newer than the record.
@@ -233,7 +225,6 @@ class DataEndFinder {
     const evidence::DataObject& object = objects_[position];
     if (has_recorded_mtime(*object.stat)) return false;
     if (!can_hold_backtrace(object)) return true;
-    if (has_later_backtrace(object)) return false;
     if (!object.stat->writer_id) needed_stats.push_back(position);
     // A repair tool or a rolled-back job hides who has set the mtime.
     return object.stat->writer_id != uint64_t{0} && !object.stat->is_written_after_failure;
@@ -490,7 +481,10 @@ std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& s
 
 bool needs_journal_authority(const InodeEvidence& evidence, const Settings& settings) {
   if (evidence.has_complete_journal.has_value() || settings.incomplete_journal_ranks.empty()) return false;
-  return !find_regular_file_end(evidence, settings, false).foreign_objects.empty() ||
+  const InodeSummary* summary = choose_attributes(evidence).summary;
+  return (summary != nullptr && summary->size == 0 &&
+          choose_layout(evidence, summary, settings).follows_data) ||
+         !find_regular_file_end(evidence, settings, false).foreign_objects.empty() ||
          find_regular_file_end(evidence, settings, true).may_be_foreign;
 }
 
@@ -500,15 +494,36 @@ bool may_have_scrubbed_append(const InodeEvidence& evidence, const Settings& set
 }
 
 bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings) {
-  return !evidence.write_ceiling &&
-         !find_regular_file_end(evidence, settings, may_have_lost_updates(evidence, settings))
-              .foreign_objects.empty();
+  if (evidence.write_ceiling) return false;
+  const DataEnd end = find_regular_file_end(evidence, settings, may_have_lost_updates(evidence, settings));
+  const auto has_own_mtime = [](const evidence::DataObject& object) {
+    return can_hold_backtrace(object) && object.stat && evidence::has_own_mtime(object.stat->mtime_ns);
+  };
+  return !end.foreign_objects.empty() ||
+         (end.offset > 0 && end.offset > choose_attributes(evidence).summary->size &&
+          absl::c_any_of(evidence.data_objects, has_own_mtime));
 }
 
 // A client that sets the mtime raises time_warp_seq. Then only the ctime bounds its writes.
 uint32_t get_write_ceiling(const cephfs::Inode& inode) {
   const bool is_explicit = inode.time_warp_seq != 0 || inode.btime == cephfs::Time{};
   return evidence::round_up_seconds(is_explicit ? inode.ctime : inode.mtime);
+}
+
+void attribute_mtime_to_backtrace(const cephfs::Inode& inode, InodeEvidence& evidence) {
+  for (evidence::DataObject& object : evidence.data_objects) {
+    const auto is_current = [&](const evidence::OwnBacktrace& backtrace) {
+      return backtrace.object_pool == object.pool && backtrace.version == inode.version;
+    };
+    if (!can_hold_backtrace(object) || !object.stat) continue;
+    const cephfs::Time mtime = evidence::make_time(object.stat->mtime_ns);
+    // The mount writes a renamed file's backtrace just after it has set the ctime.
+    const bool is_mount_rename = evidence::has_own_mtime(object.stat->mtime_ns) &&
+                                 inode.mtime < inode.ctime &&
+                                 mtime.seconds <= uint64_t{inode.ctime.seconds} + kMaxMountWriteDelaySeconds;
+    if (is_mount_rename || (mtime <= inode.ctime && absl::c_any_of(evidence.backtraces, is_current)))
+      object.stat->writer_id = 0;
+  }
 }
 
 bool has_file_data(const InodeEvidence& evidence) {

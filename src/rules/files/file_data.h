@@ -34,6 +34,9 @@ bool may_have_scrubbed_append(const InodeEvidence& evidence, const Settings& set
 bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings);
 // Returns an upper bound, in seconds, for the time of the last write that `inode` records.
 uint32_t get_write_ceiling(const cephfs::Inode& inode);
+// If the backtrace has the version of `inode`, and object 0's mtime is not after its ctime, no append has
+// followed that backtrace. A repair may have written it, so this sets the object's writer to a daemon.
+void attribute_mtime_to_backtrace(const cephfs::Inode& inode, InodeEvidence& evidence);
 
 // Whether any data object is known to be nonempty.
 bool has_file_data(const InodeEvidence& evidence);

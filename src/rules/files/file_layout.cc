@@ -45,16 +45,18 @@ int64_t choose_backtrace_pool(const InodeEvidence& evidence, const Settings& set
 }
 
 // The MDS changes the layout of a file only if its size is 0 and it was never truncated.
-bool may_have_lost_layout_change(const InodeSummary* summary, const Settings& settings) {
+bool may_have_lost_layout_change(const InodeEvidence& evidence, const InodeSummary* summary,
+                                 const Settings& settings) {
   return summary != nullptr && summary->size == 0 && summary->truncate_sequence <= 1 &&
-         !settings.incomplete_journal_ranks.empty();
+         !settings.incomplete_journal_ranks.empty() && !evidence.has_complete_journal.value_or(false);
 }
 
 // Any client can create an object with the file's number wherever its key may write. So the layout of a
 // file with attributes follows `object` only if a record or its pool is lost.
-bool may_follow_object(const evidence::DataObject& object, const InodeSummary* summary,
-                       const Settings& settings) {
-  return summary == nullptr || summary->layout.pool < 0 || may_have_lost_layout_change(summary, settings) ||
+bool may_follow_object(const InodeEvidence& evidence, const evidence::DataObject& object,
+                       const InodeSummary* summary, const Settings& settings) {
+  return summary == nullptr || summary->layout.pool < 0 ||
+         may_have_lost_layout_change(evidence, summary, settings) ||
          (!absl::c_linear_search(settings.data_pools, summary->layout.pool) &&
           object.rados_namespace == evidence::expand_layout(summary->layout).pool_namespace);
 }
@@ -78,7 +80,7 @@ const evidence::DataObject* find_data_elsewhere(const InodeEvidence& evidence,
   for (const evidence::DataObject& object : evidence.data_objects) {
     if (!was_written(object)) continue;
     if (is_in_layout(object, layout)) return nullptr;
-    if (elsewhere == nullptr && may_follow_object(object, summary, settings) &&
+    if (elsewhere == nullptr && may_follow_object(evidence, object, summary, settings) &&
         !has_only_backtrace_copy(evidence, object, layout.pool))
       elsewhere = &object;
   }
@@ -226,7 +228,7 @@ LayoutChoice choose_layout(const InodeEvidence& evidence, const InodeSummary* su
   // suggest it, since smaller or striped objects read as a sparse file.
   choice.is_inferred |=
       (recorded && elsewhere != nullptr) ||
-      (may_have_lost_layout_change(summary, settings) && has_holes(evidence, choice.layout));
+      (may_have_lost_layout_change(evidence, summary, settings) && has_holes(evidence, choice.layout));
   // Objects show neither a stripe unit nor whether they are full, so even the default layout is a guess.
   choice.is_inferred |= !recorded && (summary == nullptr || summary->layout.pool < 0) &&
                         absl::c_any_of(evidence.data_objects, [&](const evidence::DataObject& object) {
