@@ -1,6 +1,7 @@
 # Differences between a successor and a resumed job
 
-**Found by** a developer, a model, with `test_replacement_equivalence.py` on real Ceph 16. 8 of 156 histories differed at 1cb171a8, and a tester had one more, seed 880005.
+**Found by** a developer, a model, with `test_replacement_equivalence.py` on real Ceph 16. 11 of 198 histories differed at 1cb171a8, and a tester had one more, seed 880005.
+With most of the fixes below, 4 of 144 new ones did, of which one is fixed since. Those samples cannot show an improvement.
 
 ## Fixed
 
@@ -32,6 +33,17 @@ the trimming. The second passed when repeated, and a listed object that nobody h
 | 61147 | An empty directory is absent from lost+found | The first job has replaced the only backtrace or record that showed it, and has not linked it. Requiring it as a parent, the fix for 61036, needs a claim that the successor no longer has. Inheriting each such planned dentry would also bring back one that a restored journal deletes. It has an expected failure |
 | 63021, and by its findings 61117 | A snapshot has an inferred name that the resumed job omits. The directory has `snapshot-entries-lost`, or the name `snapshot-entry-inferred` | A directory's inferred snapshot dentry does not make it visible to the job that infers it, so only the successor infers the names below it. A small history shows that, as an expected failure; the seeds were not reduced |
 | 880005 | A snapshot has a directory at a further path, for root only, where it never was | The successor infers again, from a `first` and a realm that the first job has written. The last fix above was made for it, and did not change it. Three small histories gave no difference, so only the crash image shows it |
+
+These came last, and were neither repeated nor reduced, so they have no test:
+
+| Seed | Difference in the successor |
+|---|---|
+| 61100, 61153 | By their findings, those of 61064 and 61147 |
+| 61132 | A file in `lost+found/deleted` regains a journaled hard link |
+| 62031 | A purged file returns in `lost+found/deleted` |
+| 62035 | An empty file of a deleted directory is in `lost+found/unlinked` instead |
+
+In seed 61151, the mount answered EIO for the load's own directory, whose dirfrag was damaged, so nothing was compared.
 
 A prototype for the second row gave a directory's realm a `kBacktrace` link for each older backtrace claim, from `oldest_snap` to its `first`. The small history then passed, as did the unit tests of snapshots and random histories.
 It changes the realm of every moved directory below a lost dirfrag, and no damaged feature history has run with it, so it is not in the product.
