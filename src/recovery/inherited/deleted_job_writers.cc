@@ -89,8 +89,9 @@ void store_writers_of_deleted_job(const job::RecoveryJob& job) {
   const bool has_records = is_offline && has_current_plan(job, filesystem);
   // The datasets of a job include those of its predecessors.
   if (stored_number > 0 && (!has_records || stored_number >= job.get_number())) return;
-  job.get_store().write_object(
-      {.object = get_writers_object(job), .remove = true, .ignores_full_flag = true});
+  if (job.get_store().read_object({get_writers_object(job)}).exists)
+    job.get_store().write_object(
+        {.object = get_writers_object(job), .remove = true, .ignores_full_flag = true});
   if (!has_records || store_chunks(job) == 0) return;
   job.get_store().write_object(
       {.object = get_writers_object(job),
