@@ -14,6 +14,8 @@
 
 **A regression of the first version,** which a tester, a model, showed with `test_cleanup_of_corrupt_plan_value.py`: `cleanup` failed on a corrupt plan summary. Such a job now passes nothing on.
 
+**A regression.** `cleanup` first removed that object even if it was absent, which failed with a key for only the job's own objects. `test_any_command_finishes_an_interrupted_cleanup` showed it. It now reads first.
+
 **Cost,** counted from the code. `cleanup` takes one read and one write more, and one write for each 256 KiB of records. A later job takes one read more.
 
 **Tests.** The `cleanup` cases of `test_overwrite_advances_the_mtime_after_an_undone_job` and `test_reverted_journal_is_reported_after_undo`.

@@ -40,6 +40,17 @@ Three further models had about 50 minutes each with `1cb171a8`, on Ceph 16.2.15 
 
 They did not run five monitors, a kernel client, or the scratch pool and backups under faults.
 
+Four more models then tested the fixes for 20 to 45 minutes each, on Ceph 16.2.15 only.
+
+| Fixes | Cluster runs | Finds |
+|---|---|---|
+| Reports, fencing, backups and `restore-attributes` | Not counted | 5, of which 2 were regressions |
+| Rules, the verdict and replaced jobs | About 110 | 6, of which 4 were regressions |
+| The comparison of copies, and memory | About 45 | 3, of which 2 were regressions |
+| The corrections of those, and later fixes | About 80 | 4, of which 2 were regressions |
+
+The corrections of the last four finds and the fixes after `694aa685` have had no tester. The copying of computing tasks, the planner's caps and the agents' specifications were only read.
+
 ## The site
 
 A model generated a site of 42,036 entries with ACLs and hard links through four ranks, and destroyed two journals and one dirfrag in 200. The reference was the MDS's replay of the same crash, not the clients' record. With `aa00d037`:
