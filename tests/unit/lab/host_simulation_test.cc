@@ -123,14 +123,21 @@ TEST_F(HostSimulationTest, SameParametersGiveTheSameResult) {
   EXPECT_EQ(run_recovery(), run_recovery());
 }
 
+// The scan has about 20 operations, and the schedule alone changes that by a quarter. So seeds are summed.
 TEST_F(HostSimulationTest, DataScaleKeepsTheOperationCounts) {
-  const HostSimulationResult unscaled = run_checked_recovery(make_parameters(4, 1));
-  const HostSimulationResult scaled = run_checked_recovery(make_parameters(4, 8));
-  for (const char* name : {"scan", "build-objects", "write_objects"}) {
-    const auto expected_count = static_cast<double>(get_stage(unscaled, name).counts.count_operations());
-    EXPECT_NEAR(get_stage(scaled, name).counts.count_operations(), expected_count, 0.25 * expected_count)
-        << name;
-  }
+  const auto sum_operations = [](uint32_t data_scale) {
+    std::map<std::string, double> counts;
+    HostSimulationParameters parameters = make_parameters(4, data_scale);
+    for (parameters.seed = 1; parameters.seed <= 6; ++parameters.seed) {
+      const HostSimulationResult result = run_checked_recovery(parameters);
+      for (const char* name : {"scan", "build-objects", "write_objects"})
+        counts[name] += static_cast<double>(get_stage(result, name).counts.count_operations());
+    }
+    return counts;
+  };
+  const std::map<std::string, double> scaled_counts = sum_operations(8);
+  for (const auto& [name, expected_count] : sum_operations(1))
+    EXPECT_NEAR(scaled_counts.at(name), expected_count, 0.25 * expected_count) << name;
 }
 
 TEST_F(HostSimulationTest, AgentsWithoutAStateOsdWorkOnRemoteRuns) {
