@@ -35,6 +35,11 @@ Both were bugs of the product: a crash [without free descriptors](bug-hard-descr
 - `ceph-objectstore-tool --op remove` of Ceph 16 exited normally in 128 of 128 runs.
 - `test_mount_suspended.py` once got ECONNABORTED, so its mount had ended without a message. That was not reproduced.
 
+## A count that depends on the schedule
+
+`HostSimulationTest.DataScaleKeepsTheOperationCounts` failed twice after unrelated changes. It compared one simulated scan's operations at two data scales, within 25%.
+Ten schedules gave 15 to 24 operations at either scale, so one sample proved nothing. It now compares the sums of six schedules, with the same tolerance.
+
 ## The duration of the promise check
 
 Its `writing` round has a timeout of 1,200 s, and took 331 to 1,172 s in five runs within CI. On 0.4.0 it took 334 s in one run.

@@ -139,6 +139,7 @@ After the failed OSD's replacement and 91 s of backfill, the reopening took 14.3
 
 These runs precede the fixes of what [the testers](testers-of-the-fixes.md#the-speed-changes-and-the-second-fixes) then found, and were not repeated at this size. Two of those add time under faults:
 [backtraces are in the second pass again](bug-backtrace-before-dentry.md), so they wait for a dead OSD, and a dead agent's OSD [lists the PGs](bug-primary-behind-scanned-replica.md) that were scanned from replicas.
+It now also [reads each of their objects](bug-scanned-copy-not-compared.md), and the seal waits for that.
 
 ### What stands in the way
 
@@ -180,6 +181,21 @@ So this is 61% and 69% of 0.4.0's time, and the three alternations were not comp
   `recover --restart` then gave the same digest in 99 s.
 - **A pin below a cycle.** On the reopened filesystem, the history of `test_cycle_before_cut.py` was repeated with four overwritten journals. `recover` ended with 0 after 35 s, and cut the cycle into lost+found.
   **Its 41 files were not confirmed:** the walk and scrub of `lost+found/cycle`, which also has the generator's cycles, had not ended when the script's 170 s were over. The cause was not examined.
+
+### Three alternations
+
+A fourth cluster had `--seed 2804`, and the code of 28534d9a. One host ran at 36% to 54% of the median speed, and was the last in most long stages of both builds. Generation took 1,221 s.
+
+| Seconds, in order | First | Second | Third | Checked by |
+|---|---|---|---|---|
+| 0.4.0 | 367.1 | 352.6 | 403.9 | `verify`, with one digest |
+| 28534d9a | 187.8 | 165.3 | 191.1 | `verify`, with one other digest. The first passed the whole ground truth. The third had the same audit log, and 89 subtrees with 16,114 entries scrubbed clean |
+
+So the median is 51% of 0.4.0's. Starting the ranks took 6.6 s more. In the second run, half of the hosts had 47 s of stages, and the last had 162 s, of which the publication took 104 s, against 91 s in 0.4.0.
+The replicas' hosts scanned for the slow one, so `checksum_data_primaries` ran without any fault, and waited for that host's OSD.
+**`preflight` estimated 45 s, a quarter of the time.** It assumes hosts of equal speed.
+
+The pin below a cycle was repeated. `recover` took 36 s, all 41 files had their data, and a scrub of that subtree was clean. The script now walks only the directory of the job's own finding.
 
 ## One host
 

@@ -37,6 +37,8 @@ Testers, all models, found a stopped recovery, a cut file and an exposure in 0.4
 | 464022 | Later use changes a directory in a snapshot, on 6 of 6 recovered copies and on no stock copy, also without damage | Not diagnosed |
 | 463001, 463038, 465000, 465014, 465041, 465056 | A missing snapshot entry, a snapshot's size after use, a `link-removed` without damage, a live directory in `lost+found/deleted`, scrub errors after use, a second recovery's changes | Not diagnosed |
 
+The images of those seven were repeated on 0.4.0 and on `4e7748b7`, without the check of later use. Each fails on both, in the same check, so none is a regression. 465041's scrub errors named other files.
+
 ## Verdicts without damage
 
 105 of those crashes and of further ordinary seeds had no earlier crash.
