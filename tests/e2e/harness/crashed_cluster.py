@@ -313,15 +313,13 @@ class CrashedCluster:
         cluster = self.cluster
         problems = restore_from_listing(cluster, views[HEAD].tree, self.replayed_views[HEAD].tree)
         assert_no_problems(problems, "wrongly restored attributes")
-        changes = change_head_and_compare_snapshots(cluster, views, self.replayed_views)
+        changes = change_head_and_compare_snapshots(cluster, views)
         # The MDS can now store the backtrace of a snapshot's inode, which a second recovery would correct.
         self.assert_usable(recover_again=False)
         if changes:
             self.restore_checkpoint()
             self.start_control()
-            stock_changes = change_head_and_compare_snapshots(
-                cluster, read_views(cluster), self.replayed_views
-            )
+            stock_changes = change_head_and_compare_snapshots(cluster, read_views(cluster))
             print("changes of snapshots on a stock copy:", *stock_changes.values(), sep="\n  ")
             problems = [changes[key] for key in changes.keys() - stock_changes.keys()]
             assert_no_problems(sorted(problems), "changes of snapshots that a stock copy lacks")

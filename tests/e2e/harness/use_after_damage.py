@@ -3,8 +3,6 @@
 import stat
 
 from harness.restore import get_ownership, restore_attributes, write_listing
-from harness.surviving_records import is_root_only
-from harness.tree import is_within
 from harness.views import HEAD, read_views
 
 SNAPSHOT_FIELDS = ("mode", "uid", "gid", "size", "digest")
@@ -46,15 +44,7 @@ def restore_from_listing(cluster, recovered_tree, original_tree):
     return list_wrong_restorations(cluster.snapshot_tree(), recovered_tree, original_tree)
 
 
-def is_hidden_guess(path, view, original_view):
-    """Returns whether only the recovery has put `path` into the snapshot, below a directory of root's."""
-    return (not original_view or path not in original_view.tree) and any(
-        is_root_only(entry) and ancestor != path and is_within(path, ancestor)
-        for ancestor, entry in view.tree.items()
-    )
-
-
-def change_head_and_compare_snapshots(cluster, former_views, original_views):
+def change_head_and_compare_snapshots(cluster, former_views):
     """Returns the description of each change of a snapshot since `former_views`, by inode and field."""
     with cluster.mount_client() as client:
         client.call_function(change_inodes, client.snapshot_tree())
@@ -66,5 +56,4 @@ def change_head_and_compare_snapshots(cluster, former_views, original_views):
         if (entry := views[name].tree.get(path))
         for field in SNAPSHOT_FIELDS
         if getattr(entry, field) != getattr(former, field)
-        and not is_hidden_guess(path, views[name], original_views.get(name))
     }
