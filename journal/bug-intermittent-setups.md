@@ -35,6 +35,10 @@ Both were bugs of the product: a crash [without free descriptors](bug-hard-descr
 - `ceph-objectstore-tool --op remove` of Ceph 16 exited normally in 128 of 128 runs.
 - `test_mount_suspended.py` once got ECONNABORTED, so its mount had ended without a message. That was not reproduced.
 
+## A closed pipe
+
+`test_all_formats_have_the_same_files` failed once with SIGPIPE in `rpm2cpio | cpio`. By reading, `cpio` exits at the archive's trailer, before the padding is written. The test now drains the pipe.
+
 ## A count that depends on the schedule
 
 `HostSimulationTest.DataScaleKeepsTheOperationCounts` failed twice after unrelated changes. It compared one simulated scan's operations at two data scales, within 25%.

@@ -50,6 +50,7 @@ Four more models then tested the fixes for 20 to 45 minutes each, on Ceph 16.2.1
 | The corrections of those, and later fixes | About 80 | 4, of which 2 were regressions |
 
 The corrections of the last four finds and the fixes after `694aa685` have had no tester. The copying of computing tasks, the planner's caps and the agents' specifications were only read.
+Another model read the tests that changed after `694aa685`. One exception of the oracle was removed for that, and three assertions were restored.
 
 ## The site
 

@@ -29,7 +29,7 @@ Testers, all models, found a stopped recovery, a cut file and an exposure in 0.4
 | Seeds | Failure | State |
 |---|---|---|
 | 463000, 465055; by their messages 463017, 463030, 465042 | [Leftover bytes](bug-leftover-objects.md) in a second recovery, or in another pool | Fixed |
-| 463032, 463034, 466004 | A reported growth for root; a guessed snapshot entry below a root-only directory | The oracle's, and corrected |
+| 463032, 463034, 466004 | A reported growth for root; a guessed snapshot entry below a root-only directory | The first is the oracle's, and corrected. An exception for the second was removed again, since a review found it too wide: open |
 | 464068, 467049, 463012 | A finding for an inode that the MDS had deleted. 464068 also has the restriction of a removed link's snapshot | The oracle's, and not corrected |
 | 466068 | A file with no object and only a clean journaled copy loses its stored link, with `link-removed` | Open |
 | 464001 | `restore-attributes` takes a correct listing for another filesystem's | Open |

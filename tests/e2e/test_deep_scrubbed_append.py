@@ -72,7 +72,9 @@ def test_append_is_restored_after_a_rollback_of_the_journal(start_cluster):
 
     cluster.recover_filesystem()
 
+    assert read_object(cluster.open_pool(cluster.data_pool), object_name) == b"onetwo"
     content = cluster.snapshot_tree()["/log"].content
+    assert content == b"onetwo" or "data-unreferenced" in list_path_findings(cluster, "/log")
     assert content == b"onetwo", f"the append stays beyond the file's size: {content}"
 
 
@@ -92,3 +94,4 @@ def test_scrubbed_leftover_is_not_given_to_the_owner(start_cluster):
     entry = cluster.snapshot_tree()["/log"]
     assert (entry.inode, entry.content) == (FIRST_USER_INODE, b"one")
     assert object_name in list_path_findings(cluster, "/log")["data-unreferenced"]["detail"]
+    assert read_object(cluster.open_pool(cluster.data_pool), object_name) == b"onetwo"

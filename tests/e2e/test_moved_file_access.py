@@ -78,7 +78,8 @@ def test_snapshot_hides_a_file_that_moved_out_of_the_path_of_a_key(start_cluster
     cluster = start_cluster(cephx=True)
     keyring_path = cluster.directory / "user.keyring"
     cluster.run_tool("ceph", "fs", "authorize", "cephfs", "client.user", "/shared", "rw", "-o", keyring_path)
-    assert recover_file_moved_before_snapshot(cluster, read_with_restricted_key, 0o750) is None
+    content = recover_file_moved_before_snapshot(cluster, read_with_restricted_key, 0o750)
+    assert content is None, f"the restricted key reads {content}"
 
 
 def test_control_snapshot_hides_a_file_that_moved_to_a_directory_with_mode_0700(cluster):

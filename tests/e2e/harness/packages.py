@@ -18,7 +18,8 @@ def extract_package(package, root):
     if package.suffix == ".deb":
         run_program("dpkg-deb", "--extract", package, root)
     elif package.suffix == ".rpm":
-        script = 'rpm2cpio "$0" | cpio --extract --make-directories'
+        # cpio exits at the archive's trailer, and rpm2cpio would get SIGPIPE for the padding after it.
+        script = 'rpm2cpio "$0" | { cpio --extract --make-directories && cat >/dev/null; }'
         run_program("bash", "-o", "pipefail", "-c", script, package, cwd=root)
     else:
         run_program("tar", "--extract", "--strip-components=1", "--file", package, cwd=root / "usr")
