@@ -245,9 +245,9 @@ the time at which they were written, and the [manual](../README.md) describes th
 [replica-data](bug-replica-data.md), [replica-digest-memory](bug-replica-digest-memory.md), [replica-read-abort](bug-replica-read-abort.md),
 [scanned-copy-not-compared](bug-scanned-copy-not-compared.md), [slow-manager-statistics](bug-slow-manager-statistics.md),
 [small-max-write-size](bug-small-max-write-size.md), [stale-visible-stages](bug-stale-visible-stages.md), [unchanged-bad-copy](bug-unchanged-bad-copy.md),
-[uncounted-primary](bug-uncounted-primary.md), [uncounted-replica](bug-uncounted-replica.md), [unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md),
-[unreachable-monitor](bug-unreachable-monitor.md), [unread-copy-overwritten](bug-unread-copy-overwritten.md), [wait-after-recreated-pg](bug-wait-after-recreated-pg.md),
-[write-size](bug-write-size.md)
+[uncounted-primary](bug-uncounted-primary.md), [uncounted-replica](bug-uncounted-replica.md), [unfinished-authentication](bug-unfinished-authentication.md),
+[unfound-with-manager-timeout](bug-unfound-with-manager-timeout.md), [unreachable-monitor](bug-unreachable-monitor.md),
+[unread-copy-overwritten](bug-unread-copy-overwritten.md), [wait-after-recreated-pg](bug-wait-after-recreated-pg.md), [write-size](bug-write-size.md)
 
 ### Fencing, outside writes and reopening
 

@@ -93,7 +93,8 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
   rados_t connection = nullptr;
   check_result(rados_create_with_context(&connection, client.get_rados().cct()), "the monitors");
   const absl::Cleanup close_connection = [connection] { rados_shutdown(connection); };
-  check_result(rados_connect(connection), "the monitors");
+  const int connect_result = rados_connect(connection);
+  check_result(connect_result > 0 ? -ETIMEDOUT : connect_result, "the monitors");
   const uint64_t own_id = rados_get_instance_id(connection);
   const Json& members = quorum.at("monmap").at("mons");
   std::vector<MonitorSessions> monitors;
